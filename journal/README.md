@@ -3,6 +3,43 @@
 Why Kestrel is the way it is. An entry describes the code as it was when the entry was written, in the words of that time:
 [a table](older-words.md) gives today's. Decisions and incidents share one series of numbers.
 
+## The twenty that matter
+
+**The money**
+
+- [002](decisions/002-re-execution-or-proofs.md): Base nodes execute every batch again, in place of fraud proofs or validity proofs.
+- [003](decisions/003-forced-inclusion-deadline.md): The base chain itself keeps the deadline of a forced request.
+- [007](decisions/007-clones-or-undo-log.md): Nothing is undone. A reorg goes forward again from a clone.
+- [047](decisions/047-exit-replay-protection.md): An exit has no nonce, so nothing that a rider has signed can void it.
+- [048](decisions/048-fair-mempool.md): The mempool shares a block among accounts, so no flood holds an exit back.
+- [530](decisions/530-a-purchase-is-its-order.md): A purchase is its order, and no wallet guesses which payments are the same.
+
+**A confirmation**
+
+- [008](decisions/008-replicate-or-execute-first.md): The sequencer replicates first and executes afterwards.
+- [510](decisions/510-what-does-the-sequencer-do-after-an-outage.md): After an outage it posts the same batches again.
+- [511](decisions/511-where-is-a-verdict-made.md): A verdict is made in one place, and a refusal is posted.
+- [512](decisions/512-how-much-may-the-float-promise.md): The operator's float backs a confirmation.
+- [570](decisions/570-joining-on-a-fresh-entry.md): A restarted member trusts neither its disk nor any clock.
+
+**Speed**
+
+- [099](decisions/099-gateways.md): Gates talk to gateways, and not to the sequencer.
+- [181](decisions/181-signatures-in-lanes.md): Signatures are verified many at once, in vector lanes.
+- [710](decisions/710-one-round-trip.md): A tap makes one round trip between sites.
+- [720](decisions/720-how-do-riders-pass-in-an-overload.md): In an overload the gateway names a pause, and riders go first.
+- [651](decisions/651-how-do-two-states-share-their-accounts.md): Two states share their packed accounts, so that a country fits in memory.
+
+**The agency**
+
+- [169](decisions/169-good-standing.md): One bit for each account tells a gate who may ride with no operator.
+- [550](decisions/550-can-the-books-be-one-formula.md): The books are one formula over a log.
+- [750](decisions/750-how-does-the-office-price-taps.md): Every entry pays the same charge, and the office prices the journey afterwards.
+
+**The checks**
+
+- [015](decisions/015-deterministic-simulation.md): The real nodes run in a deterministic simulation.
+
 ## Past runs
 
 | | |
@@ -37,309 +74,310 @@ The two commits ran in turn, three times each, and every run was `ok`. The host 
 
 ## Decisions
 
-Each is titled by its question, and gives the problem, the options with their numbers, and the choice.
+Each is titled by its question, and gives the problem, the options with their numbers, and the choice. Its first paragraph says whether it still holds, and if not, what replaced it. A *record* measured the code of its time.
 
-| | |
-| --- | --- |
-| [001](decisions/001-production-rollups.md) | What should we take from production rollups? |
-| [002](decisions/002-re-execution-or-proofs.md) | Re-execution, fraud proofs or validity proofs for settlement? |
-| [003](decisions/003-forced-inclusion-deadline.md) | How is the deadline for forced inclusion kept? |
-| [004](decisions/004-nonce-window.md) | A strict nonce count, or a window with gaps? |
-| [005](decisions/005-raft-library-and-log.md) | Which Raft library, and which write-ahead log? |
-| [006](decisions/006-restart-rule.md) | When may a restarted Raft member trust its disk? |
-| [007](decisions/007-clones-or-undo-log.md) | Clones or an undo log for reorgs and rebases? |
-| [008](decisions/008-replicate-or-execute-first.md) | Should the sequencer replicate first, or execute first? |
-| [009](decisions/009-replicate-mempool-or-blocks.md) | Should base nodes replicate their mempool, or their blocks? |
-| [010](decisions/010-follower-receipts-and-reorgs.md) | How does a follower store receipts that a reorg may orphan? |
-| [011](decisions/011-stateless-exit.md) | How does an exit resume after an interruption? |
-| [012](decisions/012-bench-verification.md) | How does bench verify outcomes without disturbing latency? |
-| [013](decisions/013-exhaustive-search.md) | How are the bridge's rules tested at their boundaries? |
-| [014](decisions/014-restart-rule-model.md) | Is the restart rule safe and live in every interleaving? |
-| [015](decisions/015-deterministic-simulation.md) | How is the whole system tested deterministically? |
-| [016](decisions/016-tap-latency.md) | Which transport and batching give a tap low latency? |
-| [019](decisions/019-authentication-and-tls.md) | How are peers and clients authenticated? |
-| [021](decisions/021-web-proxy-and-explorer-data.md) | How do pages reach the nodes, and what is the explorer sent? |
-| [022](decisions/022-topology-and-settings.md) | How are a deployment and its settings declared? |
-| [023](decisions/023-exit-in-a-browser.md) | How does a browser exit without a copy of the state? |
-| [024](decisions/024-follower-history-index.md) | Pebble or sorted runs for a follower's history index? |
-| [025](decisions/025-follower-throughput.md) | How does a follower keep up with 300,000 payments a second? |
-| [026](decisions/026-checkpoint-sync.md) | How does a new follower answer before it has replayed the chain? |
-| [028](decisions/028-base-node-throughput.md) | Can one base node verify 300,000 payments a second? |
-| [029](decisions/029-forty-million-accounts.md) | How do forty million accounts fit in memory? |
-| [030](decisions/030-sequencer-throughput.md) | Can one sequencer order 300,000 payments a second? |
-| [031](decisions/031-gateway-poll-loop.md) | Goroutines or a poll loop for a gateway's connections? |
-| [035](decisions/035-one-machine-throughput.md) | How does one machine serve 120,000 payments a second? |
-| [047](decisions/047-exit-replay-protection.md) | What protects an exit from replay, if not a nonce? |
-| [048](decisions/048-fair-mempool.md) | How does the mempool share a block fairly? |
-| [049](decisions/049-waiting-entries-capped-or-on-disk.md) | Should waiting entries be capped, or kept on disk? |
-| [050](decisions/050-bounded-rules-state.md) | Which state can the rules forget? |
-| [053](decisions/053-one-rebase-command-or-many.md) | One replicated command for a rebase, or many? |
-| [054](decisions/054-confirming-after-an-outage.md) | When is a tap safe to confirm after an outage? |
-| [055](decisions/055-sequencer-source-of-entries.md) | Where does the sequencer get the queue's entries? |
-| [056](decisions/056-base-node-request-scheduling.md) | How does a base node schedule its clients' requests? |
-| [057](decisions/057-batch-space-in-a-block.md) | How much room should a block give to batches? |
-| [058](decisions/058-limiting-reorg-growth.md) | How is a reorg kept from speeding up the chain? |
-| [059](decisions/059-base-node-index.md) | Pebble or sorted runs for a base node's index? |
-| [060](decisions/060-duplicate-requests.md) | How does a base node detect a duplicate request? |
-| [061](decisions/061-base-node-memory.md) | How much memory does a base node need? |
-| [062](decisions/062-burn-log-on-disk.md) | How is the burn log kept on disk? |
-| [063](decisions/063-follower-memory.md) | How is a follower's memory bounded? |
-| [064](decisions/064-exit-page-state.md) | What may an exit page remember, and whom may it ask? |
-| [065](decisions/065-exits-in-bench.md) | How does bench send an exit? |
-| [066](decisions/066-evidence-of-an-attack.md) | How does a drill show that its attack was real? |
-| [067](decisions/067-cgroup-or-watchdog.md) | A cgroup or a watchdog to limit a node's memory in drills? |
-| [068](decisions/068-searching-for-starvation.md) | How does the exhaustive search find starvation? |
-| [069](decisions/069-fairness-checks-in-simulation.md) | Which faults excuse a delay in the simulation's checks? |
-| [071](decisions/071-response-size-limit.md) | How large may one response be? |
-| [072](decisions/072-upload-room-for-the-sequencer.md) | How does a batch get into a crowded base node? |
-| [073](decisions/073-when-to-announce-a-block.md) | When is a block announced? |
-| [074](decisions/074-map-or-table-for-recent-ids.md) | A Go map or a table of our own for the recent IDs? |
-| [075](decisions/075-admit-once.md) | How does the sequencer know which gate a fare has opened? |
-| [077](decisions/077-checking-admit-once.md) | How does bench check that a fare opens one gate? |
-| [078](decisions/078-proofs-of-finality.md) | How is a payment proved final, and a declined one kept from being charged? |
-| [079](decisions/079-checksums-for-addresses-and-backups.md) | How are typos in addresses and backups caught? |
-| [080](decisions/080-what-a-page-trusts.md) | What may a page believe, and which nonce does a replacement take? |
-| [081](decisions/081-seed-on-the-phone.md) | Should a phone keep the seed? |
-| [082](decisions/082-key-access-without-the-operator.md) | How does a rider reach her key when the operator is gone? |
-| [084](decisions/084-how-is-the-restart-rule-tested-alone.md) | How is the restart rule tested alone? |
-| [086](decisions/086-one-file-system-interface.md) | Pebble's file-system interface, or our own? |
-| [087](decisions/087-pebble-for-the-history-index-at-a-million.md) | Could Pebble replace the follower's history index, at a million payments a second? |
-| [088](decisions/088-base-formats-and-receipt-turns.md) | Protobuf or flat encodings for a base node's commands and snapshots? |
-| [089](decisions/089-unreadable-sequencer-commands.md) | What does a sequencer replica do with a command that it cannot read? |
-| [090](decisions/090-tests-of-the-rules.md) | Where should the tests of a rule live, and how do we know that they work? |
-| [091](decisions/091-one-of-each-in-the-rules.md) | Which of the decoders, chains, fallback searches and models are really the same? |
-| [092](decisions/092-one-rate-limiter.md) | How should a node share a rate among addresses? |
-| [093](decisions/093-plots.md) | gonum/plot or our own SVG for a drill's plots? |
-| [094](decisions/094-one-checker.md) | Which checks of the promises can be shared? |
-| [095](decisions/095-signature-scheme.md) | Which signature scheme, and which rule for verifying it? |
-| [096](decisions/096-state-tree.md) | Which tree commits to the accounts? |
-| [097](decisions/097-batch-encoding.md) | How is a payment encoded in a batch? |
-| [098](decisions/098-rpc-framework.md) | Connect, gRPC or a protocol of our own? |
-| [099](decisions/099-gateways.md) | Why do gates talk to gateways, and not to the sequencer? |
-| [100](decisions/100-testscript-or-go-helpers.md) | testscript or Go helpers for the command line's tests? |
-| [102](decisions/102-packing-the-window-of-orders.md) | How is the window of orders stored? |
-| [103](decisions/103-who-checks-a-batchs-signer.md) | Who checks a batch's signature, now that the key can change? |
-| [104](decisions/104-searching-the-rules-of-orders.md) | How are the rules of orders searched? |
-| [107](decisions/107-base-level.md) | What does the base group's level have to guard? |
-| [108](decisions/108-who-may-post-an-appointment.md) | Where are an appointment and a batch checked? |
-| [109](decisions/109-orders-in-receipts.md) | Where does a follower keep a receipt's order? |
-| [111](decisions/111-declines-and-drops-on-the-chain.md) | How does the sequencer make a decline, or a drop, last? |
-| [112](decisions/112-changing-the-key-that-signs.md) | How does a replicated sequencer change its key, and its level? |
-| [116](decisions/116-a-sequencer-that-is-out-of-touch.md) | What may a sequencer say when a fallback may have run unseen? |
-| [117](decisions/117-disks-that-have-gone-back.md) | How does the sequencer learn that its disks have gone back in time? |
-| [120](decisions/120-upgrading-in-place.md) | How does a running cluster take a new release? |
-| [121](decisions/121-the-administrators-side-of-an-appointment.md) | How does an administrator make an appointment safely? |
-| [124](decisions/124-what-a-wallet-signs.md) | How does a wallet choose what to sign? |
-| [128](decisions/128-where-a-page-keeps-an-order.md) | Where does a page keep a purchase's order? |
-| [129](decisions/129-one-bill-on-two-layers.md) | How is a bill kept from being paid on both layers? |
-| [135](decisions/135-one-pool-of-tests.md) | How do all the tests run in 15 minutes? |
-| [136](decisions/136-files-as-people-save-them.md) | How much does the CSV reader forgive? |
-| [137](decisions/137-what-names-a-payout.md) | What names a payout, so that it is safe to run again? |
-| [146](decisions/146-one-machine-for-a-gates-taps.md) | When does a gate send a tap again, and to which gateway? |
-| [147](decisions/147-gates-on-a-full-link.md) | Is a budget for copies enough on a link that is full? |
-| [150](decisions/150-where-an-overload-waits.md) | Where does a gateway keep an overload? |
-| [151](decisions/151-gaps-that-are-still-being-filled.md) | How may a busy sender's payments be reordered without voiding any? |
-| [152](decisions/152-the-hold-after-a-series-of-reorgs.md) | Can the hold after a series of reorgs be cut to 30 s? |
-| [153](decisions/153-when-to-take-a-snapshot.md) | When should a replica take a snapshot? |
-| [154](decisions/154-how-soon-tcp-sends-again.md) | How soon should TCP send a lost packet again? |
-| [155](decisions/155-when-a-leader-gives-way.md) | When does a leader give way? |
-| [156](decisions/156-when-a-base-node-trails.md) | How does a base node know that it trails? |
-| [161](decisions/161-sites-and-distance.md) | How does a cluster know where its nodes are? |
-| [162](decisions/162-dialling-slow-names-and-links.md) | How long may a dial take? |
-| [163](decisions/163-posting-over-a-distance.md) | How does a backlog cross a long distance? |
-| [164](decisions/164-what-status-goes-by.md) | What does `status` go by? |
-| [165](decisions/165-what-a-fault-costs-a-rider.md) | What does a fault cost a rider now? |
-| [166](decisions/166-what-a-round-costs.md) | How is a Raft round made cheaper? |
-| [158](decisions/158-a-restart-while-a-member-is-dead.md) | How can a member restart while another is dead? (Replaced by 570) |
-| [169](decisions/169-good-standing.md) | How does a gate with no operator know who may ride? |
-| [170](decisions/170-settling-behind-live-taps.md) | How do 9,000 gates settle an outage without causing another? |
-| [171](decisions/171-the-offices-store.md) | What holds the office's books? |
-| [304](decisions/304-what-a-fare-costs-the-office.md) | What does a fare cost the office? |
-| [305](decisions/305-why-live-taps-were-slow-in-a-drain.md) | Why were live taps slow in the drain? |
-| [176](decisions/176-when-a-ride-ends.md) | When does one ride end and the next begin, on a phone that hears nothing? |
-| [177](decisions/177-reading-a-ride-code.md) | Which library reads a ride code in the gate page? |
-| [178](decisions/178-a-real-phone-on-a-local-cluster.md) | How does a real phone join `kestrel up`? |
-| [181](decisions/181-signatures-in-lanes.md) | How cheaply can a signature be verified? |
-| [182](decisions/182-trusting-the-verifier.md) | Why trust a verifier of our own? |
-| [183](decisions/183-finding-one-forgery.md) | How is one forgery found in a large group? |
-| [184](decisions/184-hashing-the-tree-in-lanes.md) | What holds `replay` back once signatures are cheap? |
-| [191](decisions/191-the-parts-of-a-base-node.md) | How is a base node divided, and who repairs its stores? |
-| [202](decisions/202-which-figure-sizes-blocks-and-queues.md) | Which figure sizes blocks and queues? |
-| [197](decisions/197-what-a-follower-keeps-of-a-payment.md) | What does a follower keep of a payment? |
-| [198](decisions/198-when-a-follower-converts.md) | When does a follower convert its history? |
-| [199](decisions/199-staging-the-follower.md) | How does a follower keep up with a national rush hour? |
-| [192](decisions/192-writing-a-block-once.md) | How does a base node write each block once? |
-| [193](decisions/193-serving-before-the-old-blocks.md) | How does an emptied base node serve before it has the old blocks? |
-| [194](decisions/194-backing-up-a-running-node.md) | How is a running base node backed up? |
-| [195](decisions/195-what-disk-a-chain-needs.md) | How much disk does a chain need, and who says so? |
-| [200](decisions/200-statements.md) | How does a million-line statement reach its reader? |
-| [201](decisions/201-refunding-once.md) | How is a sale refunded once, from any device? |
-| [217](decisions/217-repaying-once.md) | Which order repays a debt? |
-| [218](decisions/218-refunding-with-no-follower.md) | What can a refund rest on, if no follower is believed? |
-| [219](decisions/219-a-till-hears-the-confirmation.md) | How does a till hear of a confirmation? |
-| [185](decisions/185-snapshots-that-name-files.md) | How can a snapshot name a file, and not copy it? |
-| [186](decisions/186-reusing-log-segments.md) | Can the log's segments be reused, and not zeroed? |
-| [187](decisions/187-what-a-replica-keeps-of-a-payment.md) | What does a replica keep of a payment, and where? |
-| [188](decisions/188-preparing-taps.md) | What must the one goroutine that executes do itself? |
-| [203](decisions/203-how-the-load-generator-stays-out-of-the-way.md) | How does the load generator stay out of what it measures? |
-| [196](decisions/196-moving-old-blocks-away.md) | How do old blocks leave a base node? |
-| [260](decisions/260-ageing-a-cluster.md) | How is a cluster aged by a million blocks in half an hour? |
-| [261](decisions/261-an-archive-in-a-bucket.md) | How does an archive live in an S3 bucket? |
-| [262](decisions/262-packing-plain-gaps.md) | Would smaller nonce gaps let `soak-lanes` pass? |
-| [204](decisions/204-what-stops-a-national-run.md) | What stops a run of 30 million accounts on one machine? |
-| [205](decisions/205-how-near-is-the-national-rush-hour.md) | How near is the national rush hour? |
-| [221](decisions/221-where-a-failovers-time-goes.md) | Where does a failover's time go? |
-| [226](decisions/226-where-a-taps-wait-goes.md) | Where does a tap's wait go? |
-| [227](decisions/227-misses-in-the-state-tree.md) | What does settling cost among 30 million accounts? |
-| [207](decisions/207-the-rush-hour-with-ifma.md) | Does one machine with IFMA carry the national rush hour? |
-| [240](decisions/240-what-the-edge-costs.md) | What must a tap cost between a gate and its gateway? |
-| [241](decisions/241-cold-connections.md) | What can be done about connections that are never in the cache? |
-| [252](decisions/252-where-a-restart-goes.md) | Where does a replica's restart go, and its memory? |
-| [253](decisions/253-what-the-extra-lines-of-raft-buy.md) | Can `raft` be smaller than it was at a67a205? |
-| [254](decisions/254-a-leader-that-is-short-of-cores.md) | Can the judge catch a leader that is short of cores? |
-| [292](decisions/292-the-table-of-faults.md) | Which of the targets for faults are met? |
-| [293](decisions/293-who-should-shed-an-overload.md) | Who should shed an overload, the gateway or the gate? |
-| [294](decisions/294-what-taps-wait-for-after-a-power-cut.md) | What do taps wait for when every node starts at once? |
-| [235](decisions/235-what-belongs-in-the-manual.md) | What belongs in the manual? |
-| [232](decisions/232-a-national-rush-hour-at-three-sites.md) | Does a national rush hour survive the loss of a site? |
-| [244](decisions/244-what-stalls-the-national-rush-hour.md) | What stalls one machine in the national rush hour? |
-| [245](decisions/245-taking-turns-at-each-block.md) | When in a block's time should a node do that block's work? |
-| [256](decisions/256-writing-past-the-cache.md) | Should bulk writes go through the kernel's cache? |
-| [257](decisions/257-where-a-payments-bytes-go.md) | Where do a payment's bytes go, and how few could they be? |
-| [296](decisions/296-which-attempts-a-replica-keeps.md) | Which attempts should a replica keep, once their payments are final? |
-| [297](decisions/297-writing-the-final-state-once.md) | Must each of a replica's snapshots hold every account? |
-| [298](decisions/298-short-ids.md) | How little of an ID must a replica hold? |
-| [299](decisions/299-bytes-disks-and-restarts.md) | Which of the targets for bytes, disks and restarts are met? |
-| [300](decisions/300-what-a-refill-leaves-behind.md) | Why did refilled nodes grow with the chain's age? |
-| [301](decisions/301-recent-blocks-on-disk.md) | Would `soak-lanes` pass with the recent blocks on disk? |
-| [248](decisions/248-what-a-lost-site-adds.md) | What does the loss of a site add, and how much of it is needed? |
-| [274](decisions/274-the-rush-hour-without-its-stalls.md) | Does one machine carry the national rush hour, now that its stalls are gone? |
-| [312](decisions/312-the-rush-hour-with-cores-to-spare.md) | What is left in the rush hour's tail, once it has cores to spare? |
-| [335](decisions/335-when-has-a-rider-passed.md) | When has a rider passed a gate whose barrier is a page? |
-| [336](decisions/336-when-is-no-verdict-an-outage.md) | When is the lack of a verdict an outage? |
-| [337](decisions/337-how-a-gateway-notices-a-restore.md) | How does a gateway notice that the sequencer has gone back? |
-| [338](decisions/338-a-final-payment-with-no-follower.md) | Who confirms a final payment while no follower answers? |
-| [340](decisions/340-how-an-office-knows-that-it-was-restored.md) | How does an office know that it was restored? |
-| [390](decisions/390-what-restored-books-may-say.md) | What may books say before they have heard every gate? |
-| [400](decisions/400-how-does-a-seed-of-the-offices-model-repeat.md) | How does a seed of the office's model repeat? |
-| [401](decisions/401-how-do-restored-books-know-that-their-list-is-short.md) | How do restored books know that their list of gates is short? |
-| [360](decisions/360-a-denial-that-needs-no-follower.md) | What shows that a closed order was never paid? |
-| [375](decisions/375-where-the-other-layer-is-asked.md) | Where does a wallet ask the other layer? |
-| [376](decisions/376-the-orders-of-a-payout-row.md) | Which order does a forgotten row of a payout get? |
-| [377](decisions/377-a-payout-that-signed-nothing.md) | What does the repeat of a payout that signed nothing mean? |
-| [280](decisions/280-how-near-the-edge-is-to-its-floor.md) | Can a tap cost the gateways and the generator half as much? |
-| [284](decisions/284-a-whole-batch-at-once.md) | How does a node verify a whole batch more cheaply? |
-| [285](decisions/285-what-a-block-costs-a-node.md) | What in executing and hashing a block is not the work itself? |
-| [286](decisions/286-what-stops-the-rush-hours-rows.md) | What stops replicas, base nodes and followers short of the rush hour's targets? |
-| [288](decisions/288-when-a-gate-leaves-a-slow-gateway.md) | When should a gate leave a gateway that is slow, and not dead? |
-| [289](decisions/289-from-an-election-to-the-last-answer.md) | Where does the time go between an election and the last late answer? |
-| [290](decisions/290-a-lost-site-at-full-size-again.md) | Does a lost site now cost no tap 500 ms? |
-| [357](decisions/357-how-a-phone-learns-of-its-fares.md) | How does a phone learn what a gate did with its code? |
-| [356](decisions/356-where-is-her-money.md) | How does a page know where her money is? |
-| [405](decisions/405-how-a-page-finds-a-transfer.md) | How does a page find another device's transfer? |
-| [380](decisions/380-what-is-spendable-with-no-operator.md) | What is ready to spend while the operator is silent? |
-| [381](decisions/381-is-a-new-price-a-new-bill.md) | Is a new price a new bill? |
-| [395](decisions/395-judging-the-agency-and-pruning.md) | How are gates, books and pruning judged while nodes fail? |
-| [325](decisions/325-what-became-of-an-order.md) | How does a caller learn what became of an order? |
-| [350](decisions/350-whose-clock-ages-a-gap.md) | By whose clock does a nonce gap age? |
-| [351](decisions/351-refusals-that-no-batch-records.md) | What may be said of a refusal that no batch records? |
-| [385](decisions/385-a-thief-or-lost-disks.md) | Is an unknown batch a thief's, or from lost disks? |
-| [410](decisions/410-which-entries-go-first-in-a-rebase.md) | Which entries go first in a rebase? |
-| [411](decisions/411-who-must-wait-in-a-hold.md) | Who must wait in a hold? |
-| [412](decisions/412-money-that-the-queue-will-take.md) | May a tap spend money that the queue will take? |
-| [415](decisions/415-where-a-time-falls-in-the-chain.md) | Where does a time fall in a chain whose times go back? |
-| [416](decisions/416-a-payee-and-her-office-take-turns.md) | Who refunds a sale that has expired? |
-| [440](decisions/440-how-do-restored-books-know-that-a-gate-was-replaced.md) | How do restored books know that a gate was replaced? |
-| [550](decisions/550-can-the-books-be-one-formula.md) | Can the books be one formula? |
-| [551](decisions/551-what-does-the-log-need-to-be.md) | What does the agency's log need to be? |
-| [560](decisions/560-when-has-a-barrier-had-an-opening.md) | When has a barrier had an opening? |
-| [561](decisions/561-whose-clock-does-a-ride-code-go-by.md) | Whose clock does a ride code go by? |
-| [562](decisions/562-how-does-a-fare-change.md) | How does a fare change, if phones and gates hear at different times? |
-| [563](decisions/563-what-does-healthy-mean.md) | What does healthy mean? |
-| [580](decisions/580-how-are-old-releases-files-kept.md) | How are old releases' files kept for tests? |
-| [530](decisions/530-a-purchase-is-its-order.md) | How does a wallet know which payments are one purchase? |
-| [531](decisions/531-where-does-a-wallet-keep-its-purchases.md) | Where does a wallet keep its purchases? |
-| [500](decisions/500-how-does-a-running-chain-go-to-version-5.md) | How does a running chain go to version 5? |
-| [501](decisions/501-what-happens-at-the-cap-on-late-batches.md) | What happens at the cap on late batches? |
-| [502](decisions/502-where-does-a-refund-name-its-sale.md) | Where does a refund name its sale? |
-| [503](decisions/503-how-is-version-5-searched.md) | How is version 5 searched? |
-| [520](decisions/520-who-is-believed-about-an-order.md) | Who is believed about an order? |
-| [521](decisions/521-how-does-a-gateway-look-a-tap-up.md) | How does a gateway look a tap up? |
-| [522](decisions/522-how-does-the-bench-play-version-5.md) | How does the bench play version 5? |
-| [581](decisions/581-where-does-the-race-detector-pay.md) | Where does the race detector pay? |
-| [582](decisions/582-what-does-a-month-of-travel-cost-where-gtfs-is-silent.md) | What does a month of travel cost, where GTFS is silent? |
-| [640](decisions/640-how-does-the-office-answer-from-the-log.md) | How does the office answer from the log? |
-| [641](decisions/641-how-does-credit-go-back-on-a-flat-fare.md) | How does credit go back on a flat fare? |
-| [690](decisions/690-where-does-a-taps-time-go.md) | Where does a tap's time go? |
-| [780](decisions/780-where-does-a-taps-time-go-after-one-round-trip.md) | Where does a tap's time go, after one round trip? |
-| [730](decisions/730-what-should-a-snapshot-write.md) | What should a snapshot of a large state write? |
-| [731](decisions/731-how-does-a-sequencer-skip-to-a-checkpoint.md) | How does a sequencer skip to a checkpoint that is as large as its memory? |
-| [691](decisions/691-how-does-the-bench-open-accounts-by-deposit.md) | How does the bench open its accounts by deposit? |
-| [710](decisions/710-one-round-trip.md) | How does a tap make one round trip between sites, and not two? |
-| [711](decisions/711-one-candidate-of-five.md) | Why does a lost site cost five members a second, when it cost three 400 ms? |
-| [712](decisions/712-busy-is-not-slow.md) | How is a leader that is busy told from one that is slow? |
-| [713](decisions/713-deposited-accounts-in-the-log.md) | Can the log name an account that a deposit opened by its index? |
-| [714](decisions/714-fewer-rounds-between-distant-sites.md) | How many rounds a second do distant sites need? |
-| [770](decisions/770-signatures-without-ifma.md) | How cheaply can a machine without IFMA verify a signature? |
-| [771](decisions/771-what-does-a-deposit-cost.md) | What does a deposit cost a base node? |
-| [772](decisions/772-how-fast-does-a-relay-get-everyone-out.md) | How fast does one relay get everyone out? |
-| [720](decisions/720-how-do-riders-pass-in-an-overload.md) | How do riders pass in an overload, and which gateway does a gate use? |
-| [721](decisions/721-whose-clock-tells-that-a-tap-is-too-old.md) | Whose clock tells that a tap is too old? |
-| [811](decisions/811-how-much-time-must-a-tap-have-left.md) | How much time must a tap have left, to be sent to the sequencer? |
-| [630](decisions/630-an-order-names-its-layer.md) | How is an order kept to one layer? |
-| [631](decisions/631-what-the-wallets-kept-of-version-4.md) | What do the wallets keep of version 4? |
-| [632](decisions/632-why-a-payout-got-slower.md) | Why did a payout get slower, and why is the wallet not a third smaller? |
-| [540](decisions/540-what-the-pages-stopped-guessing.md) | What do the pages do in place of guessing which payments are one purchase? |
-| [760](decisions/760-paying-a-top-up-once.md) | How is a top-up paid once, when the books can be lost? |
-| [761](decisions/761-a-wallet-in-a-riders-words.md) | What does a rider see, and what is one press away? |
-| [541](decisions/541-one-copy-of-the-pages-state.md) | Where do the pages keep their state? |
-| [320](decisions/320-when-a-refusal-may-be-told.md) | When may a refusal be told? |
-| [570](decisions/570-joining-on-a-fresh-entry.md) | How does a member rejoin while another is dead, with no trust in any disk or clock? |
-| [571](decisions/571-a-lost-site-and-then-a-crash.md) | Can a lost site and then a crash be survived with no person? |
-| [572](decisions/572-which-releases-run-together.md) | Which releases may run together, and what is left of levels? |
-| [510](decisions/510-what-does-the-sequencer-do-after-an-outage.md) | What does the sequencer do after an outage? |
-| [511](decisions/511-where-is-a-verdict-made.md) | Where is a verdict made? |
-| [512](decisions/512-how-much-may-the-float-promise.md) | How much may the float promise? |
-| [513](decisions/513-who-waits-for-a-gap.md) | Who waits for a gap? |
-| [514](decisions/514-which-taps-wait-after-an-outage.md) | Which taps wait after an outage? |
-| [515](decisions/515-when-does-the-new-sequencer-take-over.md) | When does the new sequencer take over? |
-| [600](decisions/600-how-does-the-old-sequencer-go.md) | How does the old sequencer go? |
-| [601](decisions/601-does-a-collect-wait-for-a-gap.md) | Does a collect wait for a gap? |
-| [700](decisions/700-what-does-a-full-window-forget-first.md) | What does a full window forget first? |
-| [702](decisions/702-what-of-an-order-that-a-release-paid-on-the-other-layer.md) | What of an order that a release paid on the other layer? |
-| [703](decisions/703-how-does-a-payout-hide-its-stores.md) | How does a payout hide its stores? |
-| [610](decisions/610-what-float-does-a-new-chain-get.md) | What float does a new chain get? |
-| [611](decisions/611-which-tests-survive-version-5.md) | Which tests survive version 5? |
-| [620](decisions/620-what-do-the-checkers-excuse-on-version-5.md) | What do the checkers excuse on version 5? |
-| [650](decisions/650-where-do-deposited-keys-live.md) | Where do the keys that deposits bring live? |
-| [651](decisions/651-how-do-two-states-share-their-accounts.md) | How do two states share their accounts? |
-| [652](decisions/652-should-snapshots-name-files-of-changes.md) | Should snapshots and checkpoints name files of changes? |
-| [660](decisions/660-what-does-the-bridge-keep-of-an-account.md) | What does the bridge keep of an account? |
-| [661](decisions/661-how-are-init-and-a-node-sized-for-a-country.md) | How are `init` and a node sized for a country? |
-| [662](decisions/662-when-is-a-refilled-base-node-ready.md) | When is a refilled base node ready? |
-| [663](decisions/663-how-does-a-whole-country-exit.md) | How does a whole country exit? |
-| [740](decisions/740-how-does-an-office-book-a-countrys-taps.md) | How does an office book a country's taps? |
-| [741](decisions/741-how-does-the-standing-reach-100000-gates.md) | How does the standing reach 100,000 gates? |
-| [742](decisions/742-how-are-old-taps-deleted.md) | How are old taps deleted? |
-| [840](decisions/840-who-may-read-the-standing.md) | Who may read the standing? |
-| [841](decisions/841-a-top-ups-key-on-the-chain.md) | How does the chain refuse a top-up's key for a second address? |
-| [842](decisions/842-where-an-offices-time-goes.md) | Where does an office's time go? |
-| [750](decisions/750-how-does-the-office-price-taps.md) | How does the office price taps? |
-| [751](decisions/751-when-may-a-rider-skip-the-payment.md) | When may a rider skip the payment? |
-| [752](decisions/752-how-is-a-month-closed.md) | How is a month closed? |
-| [795](decisions/795-what-does-a-journey-out-and-back-cost.md) | What does a journey out and back cost, in Fares v1? |
-| [851](incidents/851-other-feeds-and-the-pages-tried-as-users-would.md) | Other feeds, files as people save them, large tariffs and the pages' words, tried as users would |
-| [850](decisions/850-what-do-gates-charge-where-gtfs-is-silent.md) | What do gates charge where GTFS is silent: a turn back, a missing exit, a station in two zones, a pass? |
-| [870](decisions/870-what-does-the-last-check-find.md) | What does the last check find? |
-| [798](decisions/798-what-does-a-correction-give.md) | What does a clerk's correction give, if the exit is reported later? And can the default limits carry a week? |
-| [830](decisions/830-how-do-the-default-limits-carry-a-week.md) | How do the default limits carry a week? |
-| [833](decisions/833-how-does-a-revocation-reach-100000-gates.md) | How does a revocation reach 100,000 gates? |
-| [820](decisions/820-how-does-a-follower-restart.md) | How does a follower restart without its last 64 blocks' work? |
-| [821](decisions/821-how-is-a-releases-large-snapshot-kept.md) | How is a release's large snapshot kept, in a small fixture? |
-| [822](decisions/822-what-does-a-replica-do-at-200-million.md) | What does a replica do with taps at 200 million accounts? |
-| [800](decisions/800-who-answers-for-a-slow-leader.md) | Who answers for a leader whose machine is slow? |
-| [801](decisions/801-what-bounds-the-executing-goroutine.md) | What bounds the executing goroutine among 20 million accounts? |
-| [802](decisions/802-how-long-to-wait-for-a-silent-leader.md) | How long should a follower wait for a silent leader? |
+| | | Today |
+| --- | --- | --- |
+| [001](decisions/001-production-rollups.md) | What should we take from production rollups? | holds |
+| [002](decisions/002-re-execution-or-proofs.md) | Re-execution, fraud proofs or validity proofs for settlement? | holds |
+| [003](decisions/003-forced-inclusion-deadline.md) | How is the deadline for forced inclusion kept? | holds |
+| [004](decisions/004-nonce-window.md) | A strict nonce count, or a window with gaps? | in part |
+| [005](decisions/005-raft-library-and-log.md) | Which Raft library, and which write-ahead log? | holds |
+| [006](decisions/006-restart-rule.md) | When may a restarted Raft member trust its disk? | in part |
+| [007](decisions/007-clones-or-undo-log.md) | Clones or an undo log for reorgs and rebases? | holds |
+| [008](decisions/008-replicate-or-execute-first.md) | Should the sequencer replicate first, or execute first? | in part |
+| [009](decisions/009-replicate-mempool-or-blocks.md) | Should base nodes replicate their mempool, or their blocks? | holds |
+| [010](decisions/010-follower-receipts-and-reorgs.md) | How does a follower store receipts that a reorg may orphan? | in part |
+| [011](decisions/011-stateless-exit.md) | How does an exit resume after an interruption? | in part |
+| [012](decisions/012-bench-verification.md) | How does bench verify outcomes without disturbing latency? | holds |
+| [013](decisions/013-exhaustive-search.md) | How are the bridge's rules tested at their boundaries? | holds |
+| [014](decisions/014-restart-rule-model.md) | Is the restart rule safe and live in every interleaving? | holds |
+| [015](decisions/015-deterministic-simulation.md) | How is the whole system tested deterministically? | holds |
+| [016](decisions/016-tap-latency.md) | Which transport and batching give a tap low latency? | in part |
+| [019](decisions/019-authentication-and-tls.md) | How are peers and clients authenticated? | holds |
+| [021](decisions/021-web-proxy-and-explorer-data.md) | How do pages reach the nodes, and what is the explorer sent? | in part |
+| [022](decisions/022-topology-and-settings.md) | How are a deployment and its settings declared? | holds |
+| [023](decisions/023-exit-in-a-browser.md) | How does a browser exit without a copy of the state? | replaced |
+| [024](decisions/024-follower-history-index.md) | Pebble or sorted runs for a follower's history index? | holds |
+| [025](decisions/025-follower-throughput.md) | How does a follower keep up with 300,000 payments a second? | holds |
+| [026](decisions/026-checkpoint-sync.md) | How does a new follower answer before it has replayed the chain? | holds |
+| [028](decisions/028-base-node-throughput.md) | Can one base node verify 300,000 payments a second? | in part |
+| [029](decisions/029-forty-million-accounts.md) | How do forty million accounts fit in memory? | in part |
+| [030](decisions/030-sequencer-throughput.md) | Can one sequencer order 300,000 payments a second? | a record |
+| [031](decisions/031-gateway-poll-loop.md) | Goroutines or a poll loop for a gateway's connections? | holds |
+| [035](decisions/035-one-machine-throughput.md) | How does one machine serve 120,000 payments a second? | a record |
+| [047](decisions/047-exit-replay-protection.md) | What protects an exit from replay, if not a nonce? | holds |
+| [048](decisions/048-fair-mempool.md) | How does the mempool share a block fairly? | holds |
+| [049](decisions/049-waiting-entries-capped-or-on-disk.md) | Should waiting entries be capped, or kept on disk? | in part |
+| [050](decisions/050-bounded-rules-state.md) | Which state can the rules forget? | holds |
+| [053](decisions/053-one-rebase-command-or-many.md) | One replicated command for a rebase, or many? | replaced |
+| [054](decisions/054-confirming-after-an-outage.md) | When is a tap safe to confirm after an outage? | replaced |
+| [055](decisions/055-sequencer-source-of-entries.md) | Where does the sequencer get the queue's entries? | holds |
+| [056](decisions/056-base-node-request-scheduling.md) | How does a base node schedule its clients' requests? | holds |
+| [057](decisions/057-batch-space-in-a-block.md) | How much room should a block give to batches? | holds |
+| [058](decisions/058-limiting-reorg-growth.md) | How is a reorg kept from speeding up the chain? | holds |
+| [059](decisions/059-base-node-index.md) | Pebble or sorted runs for a base node's index? | holds |
+| [060](decisions/060-duplicate-requests.md) | How does a base node detect a duplicate request? | holds |
+| [061](decisions/061-base-node-memory.md) | How much memory does a base node need? | in part |
+| [062](decisions/062-burn-log-on-disk.md) | How is the burn log kept on disk? | holds |
+| [063](decisions/063-follower-memory.md) | How is a follower's memory bounded? | holds |
+| [064](decisions/064-exit-page-state.md) | What may an exit page remember, and whom may it ask? | holds |
+| [065](decisions/065-exits-in-bench.md) | How does bench send an exit? | holds |
+| [066](decisions/066-evidence-of-an-attack.md) | How does a drill show that its attack was real? | holds |
+| [067](decisions/067-cgroup-or-watchdog.md) | A cgroup or a watchdog to limit a node's memory in drills? | holds |
+| [068](decisions/068-searching-for-starvation.md) | How does the exhaustive search find starvation? | holds |
+| [069](decisions/069-fairness-checks-in-simulation.md) | Which faults excuse a delay in the simulation's checks? | holds |
+| [071](decisions/071-response-size-limit.md) | How large may one response be? | holds |
+| [072](decisions/072-upload-room-for-the-sequencer.md) | How does a batch get into a crowded base node? | holds |
+| [073](decisions/073-when-to-announce-a-block.md) | When is a block announced? | holds |
+| [074](decisions/074-map-or-table-for-recent-ids.md) | A Go map or a table of our own for the recent IDs? | holds |
+| [075](decisions/075-admit-once.md) | How does the sequencer know which gate a fare has opened? | in part |
+| [077](decisions/077-checking-admit-once.md) | How does bench check that a fare opens one gate? | holds |
+| [078](decisions/078-proofs-of-finality.md) | How is a payment proved final, and a declined one kept from being charged? | in part |
+| [079](decisions/079-checksums-for-addresses-and-backups.md) | How are typos in addresses and backups caught? | holds |
+| [080](decisions/080-what-a-page-trusts.md) | What may a page believe, and which nonce does a replacement take? | in part |
+| [081](decisions/081-seed-on-the-phone.md) | Should a phone keep the seed? | holds |
+| [082](decisions/082-key-access-without-the-operator.md) | How does a rider reach her key when the operator is gone? | holds |
+| [084](decisions/084-how-is-the-restart-rule-tested-alone.md) | How is the restart rule tested alone? | holds |
+| [086](decisions/086-one-file-system-interface.md) | Pebble's file-system interface, or our own? | holds |
+| [087](decisions/087-pebble-for-the-history-index-at-a-million.md) | Could Pebble replace the follower's history index, at a million payments a second? | holds |
+| [088](decisions/088-base-formats-and-receipt-turns.md) | Protobuf or flat encodings for a base node's commands and snapshots? | holds |
+| [089](decisions/089-unreadable-sequencer-commands.md) | What does a sequencer replica do with a command that it cannot read? | holds |
+| [090](decisions/090-tests-of-the-rules.md) | Where should the tests of a rule live, and how do we know that they work? | holds |
+| [091](decisions/091-one-of-each-in-the-rules.md) | Which of the decoders, chains, fallback searches and models are really the same? | holds |
+| [092](decisions/092-one-rate-limiter.md) | How should a node share a rate among addresses? | holds |
+| [093](decisions/093-plots.md) | gonum/plot or our own SVG for a drill's plots? | holds |
+| [094](decisions/094-one-checker.md) | Which checks of the promises can be shared? | holds |
+| [095](decisions/095-signature-scheme.md) | Which signature scheme, and which rule for verifying it? | holds |
+| [096](decisions/096-state-tree.md) | Which tree commits to the accounts? | holds |
+| [097](decisions/097-batch-encoding.md) | How is a payment encoded in a batch? | holds |
+| [098](decisions/098-rpc-framework.md) | Connect, gRPC or a protocol of our own? | holds |
+| [099](decisions/099-gateways.md) | Why do gates talk to gateways, and not to the sequencer? | holds |
+| [100](decisions/100-testscript-or-go-helpers.md) | testscript or Go helpers for the command line's tests? | holds |
+| [102](decisions/102-packing-the-window-of-orders.md) | How is the window of orders stored? | holds |
+| [103](decisions/103-who-checks-a-batchs-signer.md) | Who checks a batch's signature, now that the key can change? | holds |
+| [104](decisions/104-searching-the-rules-of-orders.md) | How are the rules of orders searched? | holds |
+| [107](decisions/107-base-level.md) | What does the base group's level have to guard? | replaced |
+| [108](decisions/108-who-may-post-an-appointment.md) | Where are an appointment and a batch checked? | holds |
+| [109](decisions/109-orders-in-receipts.md) | Where does a follower keep a receipt's order? | replaced |
+| [111](decisions/111-declines-and-drops-on-the-chain.md) | How does the sequencer make a decline, or a drop, last? | replaced |
+| [112](decisions/112-changing-the-key-that-signs.md) | How does a replicated sequencer change its key, and its level? | in part |
+| [116](decisions/116-a-sequencer-that-is-out-of-touch.md) | What may a sequencer say when a fallback may have run unseen? | replaced |
+| [117](decisions/117-disks-that-have-gone-back.md) | How does the sequencer learn that its disks have gone back in time? | in part |
+| [120](decisions/120-upgrading-in-place.md) | How does a running cluster take a new release? | in part |
+| [121](decisions/121-the-administrators-side-of-an-appointment.md) | How does an administrator make an appointment safely? | holds |
+| [124](decisions/124-what-a-wallet-signs.md) | How does a wallet choose what to sign? | in part |
+| [128](decisions/128-where-a-page-keeps-an-order.md) | Where does a page keep a purchase's order? | in part |
+| [129](decisions/129-one-bill-on-two-layers.md) | How is a bill kept from being paid on both layers? | replaced |
+| [135](decisions/135-one-pool-of-tests.md) | How do all the tests run in 15 minutes? | in part |
+| [136](decisions/136-files-as-people-save-them.md) | How much does the CSV reader forgive? | holds |
+| [137](decisions/137-what-names-a-payout.md) | What names a payout, so that it is safe to run again? | holds |
+| [146](decisions/146-one-machine-for-a-gates-taps.md) | When does a gate send a tap again, and to which gateway? | replaced |
+| [147](decisions/147-gates-on-a-full-link.md) | Is a budget for copies enough on a link that is full? | replaced |
+| [150](decisions/150-where-an-overload-waits.md) | Where does a gateway keep an overload? | in part |
+| [151](decisions/151-gaps-that-are-still-being-filled.md) | How may a busy sender's payments be reordered without voiding any? | replaced |
+| [152](decisions/152-the-hold-after-a-series-of-reorgs.md) | Can the hold after a series of reorgs be cut to 30 s? | replaced |
+| [153](decisions/153-when-to-take-a-snapshot.md) | When should a replica take a snapshot? | holds |
+| [154](decisions/154-how-soon-tcp-sends-again.md) | How soon should TCP send a lost packet again? | holds |
+| [155](decisions/155-when-a-leader-gives-way.md) | When does a leader give way? | in part |
+| [156](decisions/156-when-a-base-node-trails.md) | How does a base node know that it trails? | holds |
+| [158](decisions/158-a-restart-while-a-member-is-dead.md) | How can a member restart while another is dead? | replaced |
+| [161](decisions/161-sites-and-distance.md) | How does a cluster know where its nodes are? | holds |
+| [162](decisions/162-dialling-slow-names-and-links.md) | How long may a dial take? | holds |
+| [163](decisions/163-posting-over-a-distance.md) | How does a backlog cross a long distance? | holds |
+| [164](decisions/164-what-status-goes-by.md) | What does `status` go by? | holds |
+| [165](decisions/165-what-a-fault-costs-a-rider.md) | What does a fault cost a rider now? | a record |
+| [166](decisions/166-what-a-round-costs.md) | How is a Raft round made cheaper? | in part |
+| [169](decisions/169-good-standing.md) | How does a gate with no operator know who may ride? | in part |
+| [170](decisions/170-settling-behind-live-taps.md) | How do 9,000 gates settle an outage without causing another? | holds |
+| [171](decisions/171-the-offices-store.md) | What holds the office's books? | replaced |
+| [176](decisions/176-when-a-ride-ends.md) | When does one ride end and the next begin, on a phone that hears nothing? | holds |
+| [177](decisions/177-reading-a-ride-code.md) | Which library reads a ride code in the gate page? | holds |
+| [178](decisions/178-a-real-phone-on-a-local-cluster.md) | How does a real phone join `kestrel up`? | holds |
+| [181](decisions/181-signatures-in-lanes.md) | How cheaply can a signature be verified? | in part |
+| [182](decisions/182-trusting-the-verifier.md) | Why trust a verifier of our own? | holds |
+| [183](decisions/183-finding-one-forgery.md) | How is one forgery found in a large group? | holds |
+| [184](decisions/184-hashing-the-tree-in-lanes.md) | What holds `replay` back once signatures are cheap? | holds |
+| [185](decisions/185-snapshots-that-name-files.md) | How can a snapshot name a file, and not copy it? | holds |
+| [186](decisions/186-reusing-log-segments.md) | Can the log's segments be reused, and not zeroed? | holds |
+| [187](decisions/187-what-a-replica-keeps-of-a-payment.md) | What does a replica keep of a payment, and where? | in part |
+| [188](decisions/188-preparing-taps.md) | What must the one goroutine that executes do itself? | in part |
+| [191](decisions/191-the-parts-of-a-base-node.md) | How is a base node divided, and who repairs its stores? | holds |
+| [192](decisions/192-writing-a-block-once.md) | How does a base node write each block once? | holds |
+| [193](decisions/193-serving-before-the-old-blocks.md) | How does an emptied base node serve before it has the old blocks? | holds |
+| [194](decisions/194-backing-up-a-running-node.md) | How is a running base node backed up? | holds |
+| [195](decisions/195-what-disk-a-chain-needs.md) | How much disk does a chain need, and who says so? | holds |
+| [196](decisions/196-moving-old-blocks-away.md) | How do old blocks leave a base node? | holds |
+| [197](decisions/197-what-a-follower-keeps-of-a-payment.md) | What does a follower keep of a payment? | holds |
+| [198](decisions/198-when-a-follower-converts.md) | When does a follower convert its history? | in part |
+| [199](decisions/199-staging-the-follower.md) | How does a follower keep up with a national rush hour? | holds |
+| [200](decisions/200-statements.md) | How does a million-line statement reach its reader? | holds |
+| [201](decisions/201-refunding-once.md) | How is a sale refunded once, from any device? | replaced |
+| [202](decisions/202-which-figure-sizes-blocks-and-queues.md) | Which figure sizes blocks and queues? | holds |
+| [203](decisions/203-how-the-load-generator-stays-out-of-the-way.md) | How does the load generator stay out of what it measures? | holds |
+| [204](decisions/204-what-stops-a-national-run.md) | What stops a run of 30 million accounts on one machine? | a record |
+| [205](decisions/205-how-near-is-the-national-rush-hour.md) | How near is the national rush hour? | a record |
+| [207](decisions/207-the-rush-hour-with-ifma.md) | Does one machine with IFMA carry the national rush hour? | a record |
+| [217](decisions/217-repaying-once.md) | Which order repays a debt? | holds |
+| [218](decisions/218-refunding-with-no-follower.md) | What can a refund rest on, if no follower is believed? | in part |
+| [219](decisions/219-a-till-hears-the-confirmation.md) | How does a till hear of a confirmation? | holds |
+| [221](decisions/221-where-a-failovers-time-goes.md) | Where does a failover's time go? | a record |
+| [226](decisions/226-where-a-taps-wait-goes.md) | Where does a tap's wait go? | a record |
+| [227](decisions/227-misses-in-the-state-tree.md) | What does settling cost among 30 million accounts? | a record |
+| [232](decisions/232-a-national-rush-hour-at-three-sites.md) | Does a national rush hour survive the loss of a site? | a record |
+| [235](decisions/235-what-belongs-in-the-manual.md) | What belongs in the manual? | replaced |
+| [240](decisions/240-what-the-edge-costs.md) | What must a tap cost between a gate and its gateway? | holds |
+| [241](decisions/241-cold-connections.md) | What can be done about connections that are never in the cache? | holds |
+| [244](decisions/244-what-stalls-the-national-rush-hour.md) | What stalls one machine in the national rush hour? | a record |
+| [245](decisions/245-taking-turns-at-each-block.md) | When in a block's time should a node do that block's work? | holds |
+| [248](decisions/248-what-a-lost-site-adds.md) | What does the loss of a site add, and how much of it is needed? | a record |
+| [252](decisions/252-where-a-restart-goes.md) | Where does a replica's restart go, and its memory? | in part |
+| [253](decisions/253-what-the-extra-lines-of-raft-buy.md) | Can `raft` be smaller than it was at a67a205? | a record |
+| [254](decisions/254-a-leader-that-is-short-of-cores.md) | Can the judge catch a leader that is short of cores? | in part |
+| [256](decisions/256-writing-past-the-cache.md) | Should bulk writes go through the kernel's cache? | holds |
+| [257](decisions/257-where-a-payments-bytes-go.md) | Where do a payment's bytes go, and how few could they be? | a record |
+| [260](decisions/260-ageing-a-cluster.md) | How is a cluster aged by a million blocks in half an hour? | holds |
+| [261](decisions/261-an-archive-in-a-bucket.md) | How does an archive live in an S3 bucket? | holds |
+| [262](decisions/262-packing-plain-gaps.md) | Would smaller nonce gaps let `soak-lanes` pass? | a record |
+| [274](decisions/274-the-rush-hour-without-its-stalls.md) | Does one machine carry the national rush hour, now that its stalls are gone? | a record |
+| [280](decisions/280-how-near-the-edge-is-to-its-floor.md) | Can a tap cost the gateways and the generator half as much? | a record |
+| [284](decisions/284-a-whole-batch-at-once.md) | How does a node verify a whole batch more cheaply? | holds |
+| [285](decisions/285-what-a-block-costs-a-node.md) | What in executing and hashing a block is not the work itself? | holds |
+| [286](decisions/286-what-stops-the-rush-hours-rows.md) | What stops replicas, base nodes and followers short of the rush hour's targets? | a record |
+| [288](decisions/288-when-a-gate-leaves-a-slow-gateway.md) | When should a gate leave a gateway that is slow, and not dead? | replaced |
+| [289](decisions/289-from-an-election-to-the-last-answer.md) | Where does the time go between an election and the last late answer? | a record |
+| [290](decisions/290-a-lost-site-at-full-size-again.md) | Does a lost site now cost no tap 500 ms? | a record |
+| [292](decisions/292-the-table-of-faults.md) | Which of the targets for faults are met? | a record |
+| [293](decisions/293-who-should-shed-an-overload.md) | Who should shed an overload, the gateway or the gate? | replaced |
+| [294](decisions/294-what-taps-wait-for-after-a-power-cut.md) | What do taps wait for when every node starts at once? | a record |
+| [296](decisions/296-which-attempts-a-replica-keeps.md) | Which attempts should a replica keep, once their payments are final? | replaced |
+| [297](decisions/297-writing-the-final-state-once.md) | Must each of a replica's snapshots hold every account? | replaced |
+| [298](decisions/298-short-ids.md) | How little of an ID must a replica hold? | holds |
+| [299](decisions/299-bytes-disks-and-restarts.md) | Which of the targets for bytes, disks and restarts are met? | a record |
+| [300](decisions/300-what-a-refill-leaves-behind.md) | Why did refilled nodes grow with the chain's age? | holds |
+| [301](decisions/301-recent-blocks-on-disk.md) | Would `soak-lanes` pass with the recent blocks on disk? | holds |
+| [304](decisions/304-what-a-fare-costs-the-office.md) | What does a fare cost the office? | a record |
+| [305](decisions/305-why-live-taps-were-slow-in-a-drain.md) | Why were live taps slow in the drain? | a record |
+| [312](decisions/312-the-rush-hour-with-cores-to-spare.md) | What is left in the rush hour's tail, once it has cores to spare? | a record |
+| [320](decisions/320-when-a-refusal-may-be-told.md) | When may a refusal be told? | replaced |
+| [325](decisions/325-what-became-of-an-order.md) | How does a caller learn what became of an order? | replaced |
+| [335](decisions/335-when-has-a-rider-passed.md) | When has a rider passed a gate whose barrier is a page? | holds |
+| [336](decisions/336-when-is-no-verdict-an-outage.md) | When is the lack of a verdict an outage? | in part |
+| [337](decisions/337-how-a-gateway-notices-a-restore.md) | How does a gateway notice that the sequencer has gone back? | replaced |
+| [338](decisions/338-a-final-payment-with-no-follower.md) | Who confirms a final payment while no follower answers? | replaced |
+| [340](decisions/340-how-an-office-knows-that-it-was-restored.md) | How does an office know that it was restored? | replaced |
+| [350](decisions/350-whose-clock-ages-a-gap.md) | By whose clock does a nonce gap age? | replaced |
+| [351](decisions/351-refusals-that-no-batch-records.md) | What may be said of a refusal that no batch records? | replaced |
+| [356](decisions/356-where-is-her-money.md) | How does a page know where her money is? | in part |
+| [357](decisions/357-how-a-phone-learns-of-its-fares.md) | How does a phone learn what a gate did with its code? | holds |
+| [360](decisions/360-a-denial-that-needs-no-follower.md) | What shows that a closed order was never paid? | replaced |
+| [375](decisions/375-where-the-other-layer-is-asked.md) | Where does a wallet ask the other layer? | replaced |
+| [376](decisions/376-the-orders-of-a-payout-row.md) | Which order does a forgotten row of a payout get? | holds |
+| [377](decisions/377-a-payout-that-signed-nothing.md) | What does the repeat of a payout that signed nothing mean? | holds |
+| [380](decisions/380-what-is-spendable-with-no-operator.md) | What is ready to spend while the operator is silent? | holds |
+| [381](decisions/381-is-a-new-price-a-new-bill.md) | Is a new price a new bill? | replaced |
+| [385](decisions/385-a-thief-or-lost-disks.md) | Is an unknown batch a thief's, or from lost disks? | replaced |
+| [390](decisions/390-what-restored-books-may-say.md) | What may books say before they have heard every gate? | replaced |
+| [395](decisions/395-judging-the-agency-and-pruning.md) | How are gates, books and pruning judged while nodes fail? | holds |
+| [400](decisions/400-how-does-a-seed-of-the-offices-model-repeat.md) | How does a seed of the office's model repeat? | holds |
+| [401](decisions/401-how-do-restored-books-know-that-their-list-is-short.md) | How do restored books know that their list of gates is short? | replaced |
+| [405](decisions/405-how-a-page-finds-a-transfer.md) | How does a page find another device's transfer? | replaced |
+| [410](decisions/410-which-entries-go-first-in-a-rebase.md) | Which entries go first in a rebase? | replaced |
+| [411](decisions/411-who-must-wait-in-a-hold.md) | Who must wait in a hold? | replaced |
+| [412](decisions/412-money-that-the-queue-will-take.md) | May a tap spend money that the queue will take? | in part |
+| [415](decisions/415-where-a-time-falls-in-the-chain.md) | Where does a time fall in a chain whose times go back? | holds |
+| [416](decisions/416-a-payee-and-her-office-take-turns.md) | Who refunds a sale that has expired? | holds |
+| [440](decisions/440-how-do-restored-books-know-that-a-gate-was-replaced.md) | How do restored books know that a gate was replaced? | replaced |
+| [500](decisions/500-how-does-a-running-chain-go-to-version-5.md) | How does a running chain go to version 5? | holds |
+| [501](decisions/501-what-happens-at-the-cap-on-late-batches.md) | What happens at the cap on late batches? | holds |
+| [502](decisions/502-where-does-a-refund-name-its-sale.md) | Where does a refund name its sale? | holds |
+| [503](decisions/503-how-is-version-5-searched.md) | How is version 5 searched? | holds |
+| [510](decisions/510-what-does-the-sequencer-do-after-an-outage.md) | What does the sequencer do after an outage? | holds |
+| [511](decisions/511-where-is-a-verdict-made.md) | Where is a verdict made? | holds |
+| [512](decisions/512-how-much-may-the-float-promise.md) | How much may the float promise? | holds |
+| [513](decisions/513-who-waits-for-a-gap.md) | Who waits for a gap? | in part |
+| [514](decisions/514-which-taps-wait-after-an-outage.md) | Which taps wait after an outage? | holds |
+| [515](decisions/515-when-does-the-new-sequencer-take-over.md) | When does the new sequencer take over? | replaced |
+| [520](decisions/520-who-is-believed-about-an-order.md) | Who is believed about an order? | holds |
+| [521](decisions/521-how-does-a-gateway-look-a-tap-up.md) | How does a gateway look a tap up? | holds |
+| [522](decisions/522-how-does-the-bench-play-version-5.md) | How does the bench play version 5? | holds |
+| [530](decisions/530-a-purchase-is-its-order.md) | How does a wallet know which payments are one purchase? | in part |
+| [531](decisions/531-where-does-a-wallet-keep-its-purchases.md) | Where does a wallet keep its purchases? | holds |
+| [540](decisions/540-what-the-pages-stopped-guessing.md) | What do the pages do in place of guessing which payments are one purchase? | holds |
+| [541](decisions/541-one-copy-of-the-pages-state.md) | Where do the pages keep their state? | holds |
+| [550](decisions/550-can-the-books-be-one-formula.md) | Can the books be one formula? | holds |
+| [551](decisions/551-what-does-the-log-need-to-be.md) | What does the agency's log need to be? | in part |
+| [560](decisions/560-when-has-a-barrier-had-an-opening.md) | When has a barrier had an opening? | holds |
+| [561](decisions/561-whose-clock-does-a-ride-code-go-by.md) | Whose clock does a ride code go by? | holds |
+| [562](decisions/562-how-does-a-fare-change.md) | How does a fare change, if phones and gates hear at different times? | holds |
+| [563](decisions/563-what-does-healthy-mean.md) | What does healthy mean? | holds |
+| [570](decisions/570-joining-on-a-fresh-entry.md) | How does a member rejoin while another is dead, with no trust in any disk or clock? | holds |
+| [571](decisions/571-a-lost-site-and-then-a-crash.md) | Can a lost site and then a crash be survived with no person? | holds |
+| [572](decisions/572-which-releases-run-together.md) | Which releases may run together, and what is left of levels? | holds |
+| [580](decisions/580-how-are-old-releases-files-kept.md) | How are old releases' files kept for tests? | holds |
+| [581](decisions/581-where-does-the-race-detector-pay.md) | Where does the race detector pay? | holds |
+| [582](decisions/582-what-does-a-month-of-travel-cost-where-gtfs-is-silent.md) | What does a month of travel cost, where GTFS is silent? | holds |
+| [600](decisions/600-how-does-the-old-sequencer-go.md) | How does the old sequencer go? | holds |
+| [601](decisions/601-does-a-collect-wait-for-a-gap.md) | Does a collect wait for a gap? | holds |
+| [610](decisions/610-what-float-does-a-new-chain-get.md) | What float does a new chain get? | holds |
+| [611](decisions/611-which-tests-survive-version-5.md) | Which tests survive version 5? | a record |
+| [620](decisions/620-what-do-the-checkers-excuse-on-version-5.md) | What do the checkers excuse on version 5? | holds |
+| [630](decisions/630-an-order-names-its-layer.md) | How is an order kept to one layer? | holds |
+| [631](decisions/631-what-the-wallets-kept-of-version-4.md) | What do the wallets keep of version 4? | holds |
+| [632](decisions/632-why-a-payout-got-slower.md) | Why did a payout get slower, and why is the wallet not a third smaller? | a record |
+| [640](decisions/640-how-does-the-office-answer-from-the-log.md) | How does the office answer from the log? | holds |
+| [641](decisions/641-how-does-credit-go-back-on-a-flat-fare.md) | How does credit go back on a flat fare? | holds |
+| [650](decisions/650-where-do-deposited-keys-live.md) | Where do the keys that deposits bring live? | holds |
+| [651](decisions/651-how-do-two-states-share-their-accounts.md) | How do two states share their accounts? | holds |
+| [652](decisions/652-should-snapshots-name-files-of-changes.md) | Should snapshots and checkpoints name files of changes? | replaced |
+| [660](decisions/660-what-does-the-bridge-keep-of-an-account.md) | What does the bridge keep of an account? | holds |
+| [661](decisions/661-how-are-init-and-a-node-sized-for-a-country.md) | How are `init` and a node sized for a country? | holds |
+| [662](decisions/662-when-is-a-refilled-base-node-ready.md) | When is a refilled base node ready? | holds |
+| [663](decisions/663-how-does-a-whole-country-exit.md) | How does a whole country exit? | holds |
+| [690](decisions/690-where-does-a-taps-time-go.md) | Where does a tap's time go? | a record |
+| [691](decisions/691-how-does-the-bench-open-accounts-by-deposit.md) | How does the bench open its accounts by deposit? | holds |
+| [700](decisions/700-what-does-a-full-window-forget-first.md) | What does a full window forget first? | holds |
+| [702](decisions/702-what-of-an-order-that-a-release-paid-on-the-other-layer.md) | What of an order that a release paid on the other layer? | holds |
+| [703](decisions/703-how-does-a-payout-hide-its-stores.md) | How does a payout hide its stores? | holds |
+| [710](decisions/710-one-round-trip.md) | How does a tap make one round trip between sites, and not two? | holds |
+| [711](decisions/711-one-candidate-of-five.md) | Why does a lost site cost five members a second, when it cost three 400 ms? | holds |
+| [712](decisions/712-busy-is-not-slow.md) | How is a leader that is busy told from one that is slow? | holds |
+| [713](decisions/713-deposited-accounts-in-the-log.md) | Can the log name an account that a deposit opened by its index? | holds |
+| [714](decisions/714-fewer-rounds-between-distant-sites.md) | How many rounds a second do distant sites need? | holds |
+| [720](decisions/720-how-do-riders-pass-in-an-overload.md) | How do riders pass in an overload, and which gateway does a gate use? | in part |
+| [721](decisions/721-whose-clock-tells-that-a-tap-is-too-old.md) | Whose clock tells that a tap is too old? | in part |
+| [730](decisions/730-what-should-a-snapshot-write.md) | What should a snapshot of a large state write? | holds |
+| [731](decisions/731-how-does-a-sequencer-skip-to-a-checkpoint.md) | How does a sequencer skip to a checkpoint that is as large as its memory? | holds |
+| [740](decisions/740-how-does-an-office-book-a-countrys-taps.md) | How does an office book a country's taps? | holds |
+| [741](decisions/741-how-does-the-standing-reach-100000-gates.md) | How does the standing reach 100,000 gates? | in part |
+| [742](decisions/742-how-are-old-taps-deleted.md) | How are old taps deleted? | holds |
+| [750](decisions/750-how-does-the-office-price-taps.md) | How does the office price taps? | in part |
+| [751](decisions/751-when-may-a-rider-skip-the-payment.md) | When may a rider skip the payment? | holds |
+| [752](decisions/752-how-is-a-month-closed.md) | How is a month closed? | holds |
+| [760](decisions/760-paying-a-top-up-once.md) | How is a top-up paid once, when the books can be lost? | in part |
+| [761](decisions/761-a-wallet-in-a-riders-words.md) | What does a rider see, and what is one press away? | holds |
+| [770](decisions/770-signatures-without-ifma.md) | How cheaply can a machine without IFMA verify a signature? | holds |
+| [771](decisions/771-what-does-a-deposit-cost.md) | What does a deposit cost a base node? | a record |
+| [772](decisions/772-how-fast-does-a-relay-get-everyone-out.md) | How fast does one relay get everyone out? | holds |
+| [780](decisions/780-where-does-a-taps-time-go-after-one-round-trip.md) | Where does a tap's time go, after one round trip? | a record |
+| [795](decisions/795-what-does-a-journey-out-and-back-cost.md) | What does a journey out and back cost, in Fares v1? | replaced |
+| [798](decisions/798-what-does-a-correction-give.md) | What does a clerk's correction give, if the exit is reported later? And can the default limits carry a week? | in part |
+| [800](decisions/800-who-answers-for-a-slow-leader.md) | Who answers for a leader whose machine is slow? | holds |
+| [801](decisions/801-what-bounds-the-executing-goroutine.md) | What bounds the executing goroutine among 20 million accounts? | holds |
+| [802](decisions/802-how-long-to-wait-for-a-silent-leader.md) | How long should a follower wait for a silent leader? | holds |
+| [811](decisions/811-how-much-time-must-a-tap-have-left.md) | How much time must a tap have left, to be sent to the sequencer? | holds |
+| [820](decisions/820-how-does-a-follower-restart.md) | How does a follower restart without its last 64 blocks' work? | holds |
+| [821](decisions/821-how-is-a-releases-large-snapshot-kept.md) | How is a release's large snapshot kept, in a small fixture? | holds |
+| [822](decisions/822-what-does-a-replica-do-at-200-million.md) | What does a replica do with taps at 200 million accounts? | holds |
+| [830](decisions/830-how-do-the-default-limits-carry-a-week.md) | How do the default limits carry a week? | holds |
+| [833](decisions/833-how-does-a-revocation-reach-100000-gates.md) | How does a revocation reach 100,000 gates? | holds |
+| [840](decisions/840-who-may-read-the-standing.md) | Who may read the standing? | holds |
+| [841](decisions/841-a-top-ups-key-on-the-chain.md) | How does the chain refuse a top-up's key for a second address? | holds |
+| [842](decisions/842-where-an-offices-time-goes.md) | Where does an office's time go? | holds |
+| [850](decisions/850-what-do-gates-charge-where-gtfs-is-silent.md) | What do gates charge where GTFS is silent: a turn back, a missing exit, a station in two zones, a pass? | holds |
+| [860](decisions/860-how-does-the-manual-become-readable.md) | How does the manual become both shorter and easier to read? | holds |
+| [870](decisions/870-what-does-the-last-check-find.md) | What does the last check find? | holds |
+| [880](decisions/880-where-does-a-taps-time-go-in-the-release.md) | Where does a tap's time go in the release? | holds |
 
 ## Incidents
 
@@ -371,31 +409,32 @@ Each is something that went wrong in a test, a drill or a review: what was seen,
 | [132](incidents/132-review-of-orders.md) | A review of orders found two ways to be charged twice |
 | [133](incidents/133-review-of-sites-and-gates.md) | A review of sites and gates found a refund that could be had again and again |
 | [134](incidents/134-review-of-storage-and-the-verifier.md) | A review of the new storage and the verifier found its bugs elsewhere |
-| [172](incidents/172-the-offline-drill-at-full-size.md) | The offline drill outgrew its machine, and then its open files |
-| [264](incidents/264-the-offline-drill-in-districts.md) | The offline drill was split into districts, and starved of cores |
 | [138](incidents/138-a-day-as-a-vendor.md) | A day as a vendor matched the chain, and found a payout that was paid twice |
-| [268](incidents/268-the-manual-tried-as-a-new-user-would.md) | Deploying, connecting a gate and upgrading, tried as a new user would |
+| [172](incidents/172-the-offline-drill-at-full-size.md) | The offline drill outgrew its machine, and then its open files |
+| [210](incidents/210-the-go-tests-failed-now-and-then.md) | The Go tests failed now and then, and three times the product was at fault |
+| [214](incidents/214-the-pages-tests-failed-now-and-then.md) | The pages' tests failed now and then, and one was right: a second tab was told it had paid |
 | [236](incidents/236-review-of-the-promises-with-tests-of-their-own.md) | Faults that were planted in gates and the office showed eight gaps in their tests |
+| [264](incidents/264-the-offline-drill-in-districts.md) | The offline drill was split into districts, and starved of cores |
+| [268](incidents/268-the-manual-tried-as-a-new-user-would.md) | Deploying, connecting a gate and upgrading, tried as a new user would |
 | [271](incidents/271-review-of-direct-writes-and-a-lost-site.md) | An old seed showed that a quicker failover had made gates stay with a dead gateway |
 | [275](incidents/275-a-slow-drill-and-a-starved-test.md) | The offline drill's test seemed to hang, and the search for it starved another |
 | [308](incidents/308-review-of-the-last-changes-to-storage.md) | `promisecheck` could not have seen a gate that stayed stuck |
-| [210](incidents/210-the-go-tests-failed-now-and-then.md) | The Go tests failed now and then, and three times the product was at fault |
-| [214](incidents/214-the-pages-tests-failed-now-and-then.md) | The pages' tests failed now and then, and one was right: a second tab was told it had paid |
 | [420](incidents/420-a-second-reading-of-changed-tests.md) | A second reading of changed tests found eight that asked less |
 | [445](incidents/445-a-second-reading-of-the-first-changed-tests.md) | A second reading of the first changed tests found three that asked less |
 | [455](incidents/455-a-test-read-a-balance-before-it-had-loaded.md) | A browser test read a balance before it had loaded |
 | [456](incidents/456-promisecheck-did-not-settle.md) | `promisecheck` did not settle, and a poor rider kept getting `busy` |
 | [670](incidents/670-protocol-5-the-wallets-and-five-members-tried-from-outside.md) | Protocol 5, the wallets and five members, tried from outside |
+| [680](incidents/680-the-offices-new-books-tried-from-outside.md) | The office's new books, tried from outside, had seven faults, and seven tests asked less |
+| [692](incidents/692-a-second-reading-of-the-sequencers-tests.md) | A second reading of the sequencer's tests restored eight, and found one promise with none |
+| [693](incidents/693-a-second-reading-of-the-wallets-and-drills-tests.md) | A second reading of the wallets' and drills' tests found two wrong answers |
 | [701](incidents/701-a-balance-was-true-of-a-fork-that-lost.md) | A balance that was 1.00 too high was true of a fork that lost |
 | [789](incidents/789-a-second-reading-of-the-changed-fault-tests.md) | A second reading of the changed fault tests found two regressions in the gate |
-| [810](incidents/810-every-tap-left-the-sweep.md) | Every tap left the sweep, and gateways cost half as much again |
-| [812](incidents/812-the-gates-test-debts.md) | The gate's test debts, and what paying them found |
 | [790](incidents/790-one-round-trip-and-images-tried-from-outside.md) | One round trip and incremental images, tried from outside |
 | [791](incidents/791-a-second-reading-of-two-excuses.md) | A second reading of two of `promisecheck`'s excuses found both too wide |
-| [834](incidents/834-the-control-room-at-full-size.md) | The field's faults and the control room, at full size |
-| [865](incidents/865-limits-badges-passes-and-restarts-tried-from-outside.md) | Limits, badges, top-ups, passes and a follower's restart, tried from outside |
 | [796](incidents/796-tariffs-top-ups-and-the-desk-tried-from-outside.md) | Tariffs, top-ups and the desk, tried from outside, had five faults |
-| [680](incidents/680-the-offices-new-books-tried-from-outside.md) | The office's new books, tried from outside, had seven faults, and seven tests asked less |
-| [693](incidents/693-a-second-reading-of-the-wallets-and-drills-tests.md) | A second reading of the wallets' and drills' tests found two wrong answers |
-| [692](incidents/692-a-second-reading-of-the-sequencers-tests.md) | A second reading of the sequencer's tests restored eight, and found one promise with none |
 | [803](incidents/803-new-seeds-of-the-simulation.md) | 3,400 new seeds of the simulation found one gap in its judge |
+| [810](incidents/810-every-tap-left-the-sweep.md) | Every tap left the sweep, and gateways cost half as much again |
+| [812](incidents/812-the-gates-test-debts.md) | The gate's test debts, and what paying them found |
+| [834](incidents/834-the-control-room-at-full-size.md) | The field's faults and the control room, at full size |
+| [851](incidents/851-other-feeds-and-the-pages-tried-as-users-would.md) | Other feeds, files as people save them, large tariffs and the pages' words, tried as users would |
+| [865](incidents/865-limits-badges-passes-and-restarts-tried-from-outside.md) | Limits, badges, top-ups, passes and a follower's restart, tried from outside |

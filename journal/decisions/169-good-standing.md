@@ -1,6 +1,6 @@
 # 169: How does a gate with no operator know who may ride?
 
-**This holds in part.** The bit and the pass hold. The standing now travels in pieces ([741](741-how-does-the-standing-reach-100000-gates.md)).
+**This holds in part.** The bit and the pass hold. The standing now travels in pieces ([741](741-how-does-the-standing-reach-100000-gates.md)), and only to gates ([840](840-who-may-read-the-standing.md)).
 
 **The problem.** Keys are free, so a gate that opens for any valid signature opens for everyone. In a trial, a rider who exited during an outage left both her fares unpaid.
 A gate needs to know which of 30 million accounts are good, in 128 MiB, over a bus's cellular link, and must hear of an exit while the operator is down.

@@ -1,6 +1,6 @@
 # 720: How do riders pass in an overload, and which gateway does a gate use?
 
-**This still holds.**
+**This holds in part.** The gate and the pauses hold. The gateway's window and its margin have changed ([811](811-how-much-time-must-a-tap-have-left.md)).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # 721: Whose clock tells that a tap is too old?
 
-**This still holds.**
+**This holds in part.** The clock holds. The time that is kept for the commit now follows the commits ([811](811-how-much-time-must-a-tap-have-left.md)).
 
 ## The problem
 

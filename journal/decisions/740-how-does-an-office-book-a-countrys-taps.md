@@ -1,6 +1,6 @@
 # 740: How does an office book a country's taps?
 
-**This still holds.**
+**This still holds.** Its figures have since improved ([842](842-where-an-offices-time-goes.md)).
 
 [The log](640-how-does-the-office-answer-from-the-log.md) was a set of entries sorted by rider. A tap was six of them at random places (three records, its ticket, its time and its payment), each looked for before it was written,
 and its rider was reckoned up to three times. The target is 100,000 taps a second from 100,000 gates, at 20 µs of CPU each.

@@ -1,6 +1,6 @@
 # 741: How does the standing reach 100,000 gates?
 
-**This still holds.**
+**This holds in part.** The pieces hold. No cache may serve them, since only gates may read the standing ([840](840-who-may-read-the-standing.md)).
 
 At 200 million accounts the standing is 25 MB, which is 67 minutes at 50 kbit/s, and a broken link began it again. Each update was signed for each gate. An edition was worked out from every account under one lock, and stored whole.
 Balances were read by a sweep of all of them, which took 25 minutes. An office took 65,536 connections, and 1,024 from one address.

@@ -1,6 +1,6 @@
 # 750: How does the office price taps?
 
-**This still holds.**
+**This holds in part.** Missing exits and passes are now priced otherwise ([850](850-what-do-gates-charge-where-gtfs-is-silent.md)), and the limits count by the day ([830](830-how-do-the-default-limits-carry-a-week.md)).
 
 `internal/tariff` prices legs, and [the formula](550-can-the-books-be-one-formula.md) wants the price of one rider's taps. A tap is less than a leg: a bus knows no stop, a station no route, and she may not tap out.
 The options below were weighed on paper, and only those in bold were built.

@@ -1,6 +1,6 @@
 # How is a top-up paid once, when the books can be lost?
 
-**This still holds.**
+**This holds in part.** The turns hold. The chain now also refuses a key for a second address ([841](841-a-top-ups-key-on-the-chain.md)).
 
 ## The problem
 

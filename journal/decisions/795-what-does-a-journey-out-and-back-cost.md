@@ -1,6 +1,6 @@
 # 795: What does a journey out and back cost, in Fares v1?
 
-**This still holds.**
+**This has been replaced.** The floor now applies only at gates, and counts what she has paid ([850](850-what-do-gates-charge-where-gtfs-is-silent.md)).
 
 **The problem.** On BART's published feed, Antioch to the airport costs 14.35, and the airport to Pittsburg Center 13.65. Taken within two hours of each other they cost 2.15 together, by `kestrel price` and so at the gates,
 and the 14.35 that she had paid went back as credit. The feed allows any number of transfers with no duration, and a v1 fare looks only at the first origin and the last destination.

@@ -1,6 +1,6 @@
 # 798: What does a clerk's correction give?
 
-**This still holds.**
+**This holds in part.** The correction holds. The default limits now carry a week ([830](830-how-do-the-default-limits-carry-a-week.md)).
 
 **The problem.** A correction was a plain adjustment. If the missing exit's gate was only out of reach and reported later, the formula of [750](750-how-does-the-office-price-taps.md) repriced the journey too.
 It was found by reading. In `corrections_test.go` a ride of 2.00 that costs 4.00 with no exit, and is corrected to 2.00, then cost nothing. A pass that is granted back has the same effect.

@@ -1,5 +1,7 @@
 # 811: How much time must a tap have left, to be sent to the sequencer?
 
+**This still holds.**
+
 ## The problem
 
 [J3](../bugs/J3-an-overload-charges-taps-with-no-verdict.md): at three times capacity, 2.9 to 7.0% of taps were charged after their gates had given up. [720](720-how-do-riders-pass-in-an-overload.md) suspected slow commits.
