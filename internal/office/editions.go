@@ -91,5 +91,5 @@ func (e *editions) advance(c change, standing gate.Standing, at sight) error {
 		e.stored = e.next
 		c.set(standingKey, slices.Concat(number(edition), number(e.stored), standing))
 	}
-	return c.commit()
+	return c.commitAndSync() // a gate whose edition a power cut had lost would look like one that is ahead of a backup
 }

@@ -123,7 +123,7 @@ func (m *model) mayLosePower(step string) {
 	}
 }
 
-// mayCutAfterDuty may cut the power if a duty has changed the cache, which is never synced but by the kernel.
+// mayCutAfterDuty may cut the power if a duty has changed the cache, which is seldom synced but by the kernel.
 func (m *model) mayCutAfterDuty() {
 	state := m.office.books.state.Load()
 	if state == m.lastState {

@@ -6,6 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kestrel-transit/kestrel/gate"
 	"github.com/kestrel-transit/kestrel/internal/disk/disktest"
 	"github.com/kestrel-transit/kestrel/protocol"
@@ -80,6 +83,23 @@ func TestWithNoOperatorAKeyHasItsLimitEachDayWhileItsBalanceLasts(t *testing.T) 
 		w.pass(2 * anHour)
 	}
 	w.expectStanding(0, LowBalance)
+}
+
+// N890. An office that had lost the gates' edition would tell them nothing until a follower answered.
+func TestAnExitReachesTheGatesAfterAPowerCutWithNoFollower(t *testing.T) {
+	w := newWorld(t)
+	w.reopenOn(vfs.NewCrashableMem())
+	w.pass(1)
+	w.check(w.office.store.db.LogData(nil, pebble.Sync))
+	w.down = w.height
+	w.alone = true
+	for n := range 3 {
+		w.queue = append(w.queue, protocol.Entry{Height: w.height + 1, Request: protocol.NewExit(w.terms.Chain, rider(n), w.height)})
+		w.pass(1)
+		w.expectStanding(n, Exiting)
+		w.expectStanding(n+1, Good)
+		w.losePower()
+	}
 }
 
 type noWindows struct{ *world }

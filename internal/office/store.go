@@ -43,7 +43,7 @@ func (t table) key(parts ...[]byte) []byte {
 
 func number[N ~uint64](n N) []byte { return binary.BigEndian.AppendUint64(nil, uint64(n)) }
 
-// store is the office's cache, of the log and the chain. It is never synced, and a crash may lose its last changes, but only whole.
+// store is the office's cache, of the log and the chain. It is synced only with each edition of the standing, and a crash may lose later changes, but only whole.
 // It also watches the disk for the embedded log. journal/decisions/171 says why both are Pebble.
 type store struct {
 	db     *pebble.DB
@@ -229,8 +229,12 @@ func (c change) setState(name string, value any) {
 	c.set(tableState.key([]byte(name)), encoded)
 }
 
-func (c change) commit() error {
-	return c.store.write(func() error { return errors.Join(c.store.db.Apply(c.batch, pebble.NoSync), c.batch.Close()) })
+func (c change) commit() error { return c.apply(pebble.NoSync) }
+
+func (c change) commitAndSync() error { return c.apply(pebble.Sync) }
+
+func (c change) apply(how *pebble.WriteOptions) error {
+	return c.store.write(func() error { return errors.Join(c.store.db.Apply(c.batch, how), c.batch.Close()) })
 }
 
 // inRuns gives each core a run of n jobs, but leaves half of a large machine's free to answer gates.
