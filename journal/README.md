@@ -438,3 +438,4 @@ Each is something that went wrong in a test, a drill or a review: what was seen,
 | [834](incidents/834-the-control-room-at-full-size.md) | The field's faults and the control room, at full size |
 | [851](incidents/851-other-feeds-and-the-pages-tried-as-users-would.md) | Other feeds, files as people save them, large tariffs and the pages' words, tried as users would |
 | [865](incidents/865-limits-badges-passes-and-restarts-tried-from-outside.md) | Limits, badges, top-ups, passes and a follower's restart, tried from outside |
+| [890](incidents/890-a-second-reading-before-the-release.md) | A second reading before the release found one regression in the office |
