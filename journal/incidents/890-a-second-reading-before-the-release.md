@@ -37,4 +37,4 @@ Its marked test asks what it did, and fails with the same figures: 139 to 216 la
 The changes in `internal/raft/core`, `internal/office` and `protocol` were read, and showed no other loss or wrong answer.
 
 All twelve promises survived the manual's rewrite. P8 had gained a limit that was too wide, P7 had lost a thief's case, and the news of an exit had lost "with no follower".
-Some limits, two of the runbook's cautions and a few steps of an upgrade were gone, and were reported for mending. `bounds.md`, `cli.md`, `fares.md`, `tariffs.md` and most of the protocol were not compared, and the benches' changes were only skimmed.
+Some limits, two of the runbook's cautions and a few steps of an upgrade were gone. All are back. `cli.md` and most of the protocol were not compared, and the benches' changes were only skimmed.
