@@ -100,3 +100,26 @@ func TestTapsThatStayTooEarlyTakeTurnsAtOneASecondAndHoldUpNoOther(t *testing.T)
 		t.Errorf("in 10 s these were sent again: %v", again)
 	}
 }
+
+// N881. A refusal shows as well as a confirmation does that their time has come.
+func TestTapsThatWereTooEarlyAllGetTheirVerdictsThoughMostAreRefused(t *testing.T) {
+	for _, confirmEvery := range []int{1, 3, 1000} {
+		s := newScript("only")
+		s.answer(protocol.TooEarly, s.offer(200)...)
+		verdicts := 0
+		for range 100 {
+			s.wait(10 * ms)
+			for _, sent := range s.take() {
+				verdicts++
+				if verdicts%confirmEvery == 0 {
+					s.answer(nil, sent)
+				} else {
+					s.answer(protocol.NonceUsed, sent)
+				}
+			}
+		}
+		if len(s.timers) > 0 {
+			t.Errorf("with one in %d confirmed, %d of 200 have no verdict after a second", confirmEvery, len(s.timers))
+		}
+	}
+}

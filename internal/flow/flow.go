@@ -79,7 +79,7 @@ type Machine struct {
 	lastTag      uint64
 	hedgesFullAt Time // of the token bucket for copies that may well be needless
 	budgetFullAt Time // of that for retries and trials
-	followers    int  // taps that were too early, and may be sent again since another such has been confirmed
+	followers    int  // taps that were too early, and may be sent again since another such has had its verdict
 }
 
 // New returns a machine that keeps lines to so many gateways. It prefers them in the order given, and with a standby by distance first.

@@ -147,7 +147,7 @@ func (m *Machine) dispatch(now Time) {
 }
 
 // mayLeave has a retry draw on the budget, unless its line has shown that it has room. No room helps a tap that was too early.
-// That waits for a full budget, which leaves the rest to fares, or for another's success, which may mean that its time has come (journal/bugs/N820).
+// That waits for a full budget, which leaves the rest to fares, or for another's verdict, which may mean that its time has come (journal/bugs/N820, N881).
 func (m *Machine) mayLeave(t *Tap, l *Line, now Time) bool {
 	switch {
 	case t.isEarly && m.followers > 0:
@@ -321,10 +321,10 @@ func (m *Machine) Answered(l *Line, a Answer, now Time) {
 		t.Position = a.Position
 		t.Guaranteed = a.Guaranteed
 		m.end(t, a.Err)
+		if t.isEarly {
+			m.followers = min(m.followers+2, len(m.timers))
+		}
 		if a.Err == nil {
-			if t.isEarly {
-				m.followers = min(m.followers+2, len(m.timers))
-			}
 			m.tryOthers(l, t, now)
 		}
 	}
