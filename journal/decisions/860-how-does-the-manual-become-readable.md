@@ -20,7 +20,7 @@ Only the last was done. What is particular to one command went to its `--help`, 
 
 ## What came of it
 
-The manual has about 29,200 words. **That is not all deleted:** about 1,200 went to `--help`, and 5,200 to READMEs beside the code, 1,000 of them the guide to the vectors and the formats that no client needs. The changelog took the upgrade's steps, and went from 5,700 words to 3,300.
+The manual has about 29,400 words. **That is not all deleted:** about 1,200 went to `--help`, and 5,200 to READMEs beside the code, 1,000 of them the guide to the vectors and the formats that no client needs. The changelog took the upgrade's steps, and went from 5,700 words to 3,300.
 
 Each guide was then followed on a real cluster, by its writer and not by a new reader: `kestrel up` with the commands and a browser, and the example topology on loopback addresses, with a lost site and a restart.
 
@@ -32,6 +32,8 @@ Each guide was then followed on a real cluster, by its writer and not by a new r
 | The runbook said both that unposted fares expire after a day, and that nothing expires | The first was true only below protocol 5 |
 | Nothing said where `kestrel up` takes a top-up, or serves the control room | The pages say so |
 
-**A wrong guess** was that a careful rewrite loses nothing. An internal review compared the old pages with the new, and found twelve limits and steps that had been dropped or blurred, four of them in the promises. They were put back. A script had checked only that no documented name was lost.
+**A wrong guess** was that a careful rewrite loses nothing. An internal review compared the old pages with the new, and found twelve limits and steps that had been dropped or blurred, four of them in the promises. They were put back: our own script had checked only that no documented name was lost.
+
+A second review read the guides as a new user would, and could not follow 21 sentences at one pass, most of them for a word that the page had not defined. Those were rewritten.
 
 The status at the head of each decision was judged from its summary, from which entries today's code cites, and for the doubtful ones from the text. Not every entry was read whole.
