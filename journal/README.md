@@ -439,3 +439,4 @@ Each is something that went wrong in a test, a drill or a review: what was seen,
 | [851](incidents/851-other-feeds-and-the-pages-tried-as-users-would.md) | Other feeds, files as people save them, large tariffs and the pages' words, tried as users would |
 | [865](incidents/865-limits-badges-passes-and-restarts-tried-from-outside.md) | Limits, badges, top-ups, passes and a follower's restart, tried from outside |
 | [890](incidents/890-a-second-reading-before-the-release.md) | A second reading before the release found one regression in the office |
+| [891](incidents/891-the-pages-words-tried-as-a-new-user-would.md) | The pages' words, tried as a new user would |

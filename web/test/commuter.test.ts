@@ -181,7 +181,7 @@ test("a clerk finds her by her code and corrects a missing exit once, though the
   await clerk.press("Correct it");
   await clerk.see("$0.75 is back");
   await clerk.seeAmount("Credit", "$1.50");
-  await clerk.see(/Missing exit of .* · ann/);
+  await clerk.see(/Journey of .*, with no exit recorded · ann/);
   await clerk.check("desk");
 
   await rider.open("/");
@@ -279,8 +279,8 @@ test("a kiosk's call counts once under its key, and the desk opens a till that h
   await clerk.page.getByLabel("The rider’s code").fill(await scan(till, "Your address"));
   await clerk.press("Find");
   await clerk.see(addressOf(shop));
-  await clerk.press("Open it for a shop");
-  await clerk.see("It is opened in a few minutes");
+  await clerk.press("Open a shop’s till");
+  await clerk.see("will be open within a few minutes");
   await mineUntilDeposited(shop);
   await cluster.mineUntil(() => till.sees("Let the customer scan this code"));
   await till.page.getByLabel("Price").fill("3.20");

@@ -114,7 +114,7 @@ test("a page that stays open finds a new build, and offers it once no form is op
 });
 
 test("a new wallet asks the browser to keep its key, and says so while that is refused", async () => {
-  const warning = "This browser has not agreed to keep your wallet";
+  const warning = "This browser may erase your wallet";
   await rider.context.addInitScript(
     "StorageManager.prototype.persist = async () => (window.answer = 'agrees' in localStorage)",
   );

@@ -131,7 +131,7 @@ test("a till watches an account without its key", async () => {
   const till = await Visitor.at(browser, cluster.report.web);
   await till.open("/vendor.html");
   await till.page.getByLabel("Address").fill(addressOf(key));
-  await till.press("Watch this account");
+  await till.press("Set up this till");
   await till.seeAmount("Final", "$102.75");
   assert.equal(await till.page.getByRole("button", { name: "Cash out" }).count(), 0);
   const { opening, closing } = await eventually(() => statement(till));

@@ -58,7 +58,7 @@ export function Correct({ journey, act }: ActProps & { journey: Journey }) {
         {titleOfJourney(journey)}, at {moment(journey.enteredMs)}, cost {money(journey.price)}.
       </p>
       <Amount label="What it should have cost" />
-      <Reason usual={`${journey.missingExit ? "Missing exit" : "Journey"} of ${when}`} />
+      <Reason usual={`Journey of ${when}${journey.missingExit ? ", with no exit recorded" : ""}`} />
     </Form>
   );
 }

@@ -19,7 +19,7 @@ export function mountForStaff(title: string, Content: () => ComponentChildren): 
           <div class="narrow card">
             <Form verb="Sign in" act={(fields) => signIn(textOf(fields, "token").trim())}>
               <label class="stack tight">
-                Your token
+                Your token (staff password)
                 <input name="token" type="password" autocomplete="current-password" required />
               </label>
             </Form>

@@ -82,7 +82,7 @@ function Account({ rider, refresh }: { rider: Rider; refresh: (rider: Rider) => 
       </div>
     );
   const rows = newestFirst(statementRows(statement, topUps, { withClerks: true, more: correct }));
-  const opening = "It is opened in a few minutes, if it was not open already.";
+  const opening = "The shop’s till will be open within a few minutes.";
   return (
     <div class="columns">
       <div class="stack">
@@ -92,7 +92,7 @@ function Account({ rider, refresh }: { rider: Rider; refresh: (rider: Rider) => 
             <p class="figure" data-tier="Credit">
               {money(statement.credit < 0n ? -statement.credit : statement.credit)}
             </p>
-            <p class="small">The balance that the rider sees allows for this.</p>
+            <p class="small">The balance on the rider’s phone already counts this.</p>
           </div>
           <code>{address}</code>
         </section>
@@ -119,7 +119,7 @@ function Account({ rider, refresh }: { rider: Rider; refresh: (rider: Rider) => 
         </section>
         <div class="actions wide">
           <button onClick={() => (form.value = "adjust")}>Adjust credit</button>
-          <button onClick={() => run(() => act({ action: "open", id: newId() }, opening))}>Open it for a shop</button>
+          <button onClick={() => run(() => act({ action: "open", id: newId() }, opening))}>Open a shop’s till</button>
         </div>
       </div>
       <section class="card journeys lists">

@@ -97,10 +97,10 @@ export function Install() {
       </p>
       {mayBeErased.value && (
         <p class="notice warn">
-          This browser has not agreed to keep your wallet. If it erases it, you will need your backup.{" "}
+          This browser may erase your wallet, and you would then need your backup.{" "}
           {mustInstallFirst
             ? "Add this page to your home screen, and restore your wallet there."
-            : !installed && "It may agree once you add this page to your home screen."}
+            : !installed && "Add this page to your home screen to make that less likely."}
         </p>
       )}
     </section>

@@ -131,7 +131,7 @@ export function Pay({ account, link, waiting, topUp, agency, showRide }: PayProp
   // The focus starts here and not on the button: any site can open a link while Enter is being held down.
   const payee = (
     <div class="payee" tabIndex={-1} autofocus>
-      <b>{asked.name || "To this address"}</b>
+      <b>{asked.name || "To the wallet with this address"}</b>
       <code class="muted">{addressOf(asked.to)}</code>
     </div>
   );

@@ -102,10 +102,11 @@ function Credit({ ride: { credit, account }, agency, statement }: CreditProps) {
       {credit.credit > 0n && (
         <div class="credit line small">
           <span class="muted">
-            {money(credit.credit)} of your balance is kept by {agency.name}, and cannot be spent in shops yet.
+            {money(credit.credit)} of your balance is held by {agency.name} for your fares, so you cannot spend it in
+            shops yet.
             {statement.isAsking
               ? " You have asked to move it."
-              : statement.returnable === 0n && " You can move it in a day or two."}
+              : statement.returnable === 0n && " You can move it to your wallet in a day or two."}
           </span>
           {statement.returnable > 0n && !statement.isAsking && (
             <button onClick={() => (isAsking.value = true)}>Move it to my wallet</button>
