@@ -69,6 +69,13 @@ type batch struct {
 type tally struct {
 	voids    int
 	reserved protocol.Amount // of the float, until the batch is fixed
+	forced   []forcedPayment // which are reserved too, unless a fallback that ran them ahead of the batch is final
+}
+
+// forcedPayment is one from the queue to the float.
+type forcedPayment struct {
+	position protocol.Position
+	amount   protocol.Amount
 }
 
 // Lead is the inbox's clocks just before a batch ran, where fallbacks or the cap on late batches had taken them beyond

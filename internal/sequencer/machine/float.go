@@ -90,17 +90,33 @@ func plus(a, b protocol.Amount) protocol.Amount { return a + min(b, math.MaxUint
 // reserveFor takes the receipt of a payment.
 func (m *Machine) reserveFor(mode protocol.Mode, receipt *rollup.Receipt) {
 	paysFloat := m.backing.hasFloat && receipt.Payee == m.backing.float
-	if receipt.Failure == "" && (mode == protocol.Covered || paysFloat) {
-		m.tally.reserved = plus(m.tally.reserved, receipt.Moved)
-		m.backing.reserved = plus(m.backing.reserved, receipt.Moved)
+	if receipt.Failure != "" || mode != protocol.Covered && !paysFloat {
+		return
 	}
+	if receipt.Queued {
+		m.tally.forced = append(m.tally.forced, forcedPayment{receipt.Position, receipt.Moved})
+	} else {
+		m.tally.reserved = plus(m.tally.reserved, receipt.Moved)
+	}
+	m.backing.reserved = plus(m.backing.reserved, receipt.Moved)
+}
+
+// reservedFrom leaves out what is below a position, and so final. A machine that is restored never runs that (journal/bugs/N880).
+func (t *tally) reservedFrom(position protocol.Position) protocol.Amount {
+	sum := t.reserved
+	for _, payment := range t.forced {
+		if payment.position >= position {
+			sum = plus(sum, payment.amount)
+		}
+	}
+	return sum
 }
 
 // sumReserves leaves out the batches that are fixed.
 func (m *Machine) sumReserves() {
-	m.backing.reserved = m.tally.reserved
+	m.backing.reserved = m.tally.reservedFrom(m.records.forgotten)
 	for _, b := range m.after(m.fixed) {
-		m.backing.reserved = plus(m.backing.reserved, b.tally.reserved)
+		m.backing.reserved = plus(m.backing.reserved, b.tally.reservedFrom(m.records.forgotten))
 	}
 }
 

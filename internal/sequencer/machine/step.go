@@ -152,7 +152,8 @@ func (m *Machine) follow(survey *Survey, mustRecompute bool) error {
 	case needed == exposure{}:
 		m.exposure = needed
 		m.hold = nil
-	case m.exposure.from <= m.final.Number, needed.from < m.exposure.from, needed.through > m.exposure.through, mustRecompute:
+	case m.exposure.from <= m.final.Number, needed.from < m.exposure.from, needed.through > m.exposure.through, mustRecompute,
+		m.exposure.above < survey.Settled.Clock: // a machine that is restored could not hold entries that are final (journal/bugs/N880)
 		needed.through = m.clock // which spares the next blocks a recomputation
 		m.exposure = needed
 		mustRecompute = true
