@@ -434,6 +434,7 @@ Each is something that went wrong in a test, a drill or a review: what was seen,
 | [796](incidents/796-tariffs-top-ups-and-the-desk-tried-from-outside.md) | Tariffs, top-ups and the desk, tried from outside, had five faults |
 | [803](incidents/803-new-seeds-of-the-simulation.md) | 3,400 new seeds of the simulation found one gap in its judge |
 | [810](incidents/810-every-tap-left-the-sweep.md) | Every tap left the sweep, and gateways cost half as much again |
+| [812](incidents/812-a-flood-that-was-not-three-times-capacity.md) | The test of an overload sent a flood that was not three times capacity |
 | [812](incidents/812-the-gates-test-debts.md) | The gate's test debts, and what paying them found |
 | [834](incidents/834-the-control-room-at-full-size.md) | The field's faults and the control room, at full size |
 | [851](incidents/851-other-feeds-and-the-pages-tried-as-users-would.md) | Other feeds, files as people save them, large tariffs and the pages' words, tried as users would |

@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -55,7 +56,11 @@ func TestWithTheBaseChainStoppedTheSequencerConfirmsUpToItsBacklog(t *testing.T)
 }
 
 // flood is gates that send as fast as a gateway reads, and never back off.
-type flood struct{ confirmed, shed atomic.Int64 }
+type flood struct {
+	route           narrowRoute
+	confirmed, shed atomic.Int64
+	busy            atomic.Int64 // of those that were shed
+}
 
 // Sending bytes again costs the gateway as much as new ones, and the test far less.
 func (f *flood) pour(ctx context.Context, w *world, request signed) {
@@ -66,9 +71,13 @@ func (f *flood) pour(ctx context.Context, w *world, request signed) {
 	}
 	go func() {
 		for tag := uint64(1); conn.Send(&kestrelv1.TapRequest{Tag: tag, Request: request.bytes, Protocol: protocol.Version}) == nil; tag++ {
-			if tag%64 == 0 && conn.Flush() != nil {
+			if tag%64 != 0 {
+				continue
+			}
+			if conn.Flush() != nil {
 				return
 			}
+			f.route.offer(64)
 		}
 	}()
 	for answer := new(kestrelv1.TapResponse); conn.Receive(answer) == nil; {
@@ -77,6 +86,9 @@ func (f *flood) pour(ctx context.Context, w *world, request signed) {
 			f.confirmed.Add(1)
 		case protocol.CodeOf(err).Class() == protocol.TryAgain:
 			f.shed.Add(1)
+			if protocol.CodeOf(err) == protocol.Busy {
+				f.busy.Add(1)
+			}
 		case protocol.CodeOf(err).Class() == protocol.Refused:
 			w.Errorf("P8: under a flood, a good payment was refused: %v", err)
 			return
@@ -84,21 +96,31 @@ func (f *flood) pour(ctx context.Context, w *world, request signed) {
 	}
 }
 
+// A flood comes only as fast as the gateway reads, and how that compares with its verifiers depends on the machine.
+// So they are the limit first, and then the way to the sequencer is, whose share is known (journal/incidents/812).
 func TestThreeTimesCapacityIsShed(t *testing.T) {
 	const (
 		gates = 16
 		// If the gateway kept what it cannot serve, this many would not fit in memoryLimit.
 		toShed      = 2_000_000
 		memoryLimit = 384 << 20
+		// A gateway that confirms so many before half of those are shed is checking nearly all that it can read.
+		keptUp = 4 * toShed
 	)
 	if devnettest.RaceDetector() {
 		t.Skip("the race detector's own memory would be measured")
 	}
 	genesis := testGenesis()
 	genesis.Params.BlockTime = protocol.DefaultBlockTime / 4 // so that the sequencer remembers the payments for 32 s, and only then has to refuse their repeats
-	w := newWorld(t, devnet.Config{Genesis: genesis, Gateways: 1})
-	pouring, stop := context.WithCancel(w.ctx)
+	dir := t.TempDir()
+	routed := filepath.Join(dir, "routed.json")
+	config := devnet.Config{Dir: dir, Genesis: genesis, Gateways: 1, Flags: map[string][]string{deploy.Gateway: {"--cluster", routed}}}
+	w := newWorld(t, config, deploy.Base, deploy.Sequencer, deploy.Follower)
 	var f flood
+	f.route.writeClusterFile(w, routed)
+	w.do("start", deploy.Gateway)
+	w.untilReady("gateway:0")
+	pouring, stop := context.WithCancel(w.ctx)
 	var gatesDone sync.WaitGroup
 	for range gates {
 		request := w.tapped(w.sign(protocol.KindPay, w.alice, w.metro, 1))
@@ -106,12 +128,20 @@ func TestThreeTimesCapacityIsShed(t *testing.T) {
 		gatesDone.Go(func() { <-time.After(time.Second); f.pour(pouring, w, request) })
 	}
 	defer stop()
-	w.until("two thirds of a flood to be turned away", func() bool {
-		return f.confirmed.Load() > 0 && f.shed.Load() >= max(toShed, 2*f.confirmed.Load())
-	})
+	// Each stage counts afresh.
+	stage := func(what string, isOver func(confirmed, shed int64) bool) {
+		defer func() {
+			t.Logf("%d confirmed, %d told to try again, %d of them busy", f.confirmed.Swap(0), f.shed.Swap(0), f.busy.Swap(0))
+		}()
+		w.until(what, func() bool { return f.confirmed.Load() > 0 && isOver(f.confirmed.Load(), f.shed.Load()) })
+	}
+	stage("what cannot be checked to be turned away", func(confirmed, shed int64) bool { return shed >= toShed/2 || confirmed >= keptUp })
+	f.route.isNarrow.Store(true)
+	stage("two thirds of a flood to be turned away", func(confirmed, shed int64) bool { return shed >= max(toShed, 2*confirmed) })
+	f.route.isNarrow.Store(false)
 	stop()
 	gatesDone.Wait()
-	t.Logf("%d confirmed, %d told to try again; memory: %+v", f.confirmed.Load(), f.shed.Load(), w.net.Usage())
+	t.Logf("memory: %+v", w.net.Usage())
 
 	w.tap(w.sign(protocol.KindPay, w.bob, w.metro, 100))
 	w.wantConfirmed(w.metro, startRollup+gates+100)
