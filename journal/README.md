@@ -48,7 +48,7 @@ Why Kestrel is the way it is. An entry describes the code as it was when the ent
 | [The cost of the fixes](runs/cost-of-the-fixes.md) | to a tap, since `8ffac259` |
 | [Memory](runs/memory.md) | with full lanes, a long queue and an old chain |
 | [Faults on separate machines](runs/separate-machines.md) | what each cost a rider |
-| [The drills](runs/drills.md) | with protocols 1 to 3 |
+| [The drills](runs/drills.md) | with protocols 1 to 5 |
 | [`promisecheck` at first](runs/promisecheck-c93af6f.md) | each of its first 85 rows |
 | [The leads on the gate and the office](runs/agency-leads.md) | what came of each |
 | [Where each bug stands](runs/where-each-bug-stands.md) | fixed, narrowed or open, since `8ffac259` |

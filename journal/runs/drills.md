@@ -2,6 +2,27 @@
 
 [The drills](../../lab/drill/README.md) are described elsewhere.
 
+## Results with protocol 5
+
+At full size with `--seed 88`, once each, at `13248316` (`outage` at `73a87137`). **Every promise held.** Each had only 10 cores of a busy 32-core EPYC, for all its nodes and gates, where earlier results had 32. Misses are in bold.
+
+| | `outage` | `outage-fallback` | `outage-no-poster` |
+| --- | --- | --- | --- |
+| The longest wait of a forced request, and D, in blocks | 1,801 of 2,400 | 853 of 900 | 900 of 900 |
+| Fares of the 1,000 riders who left that the float paid | 0 | 1,000 | 1,000 |
+| From the start to the first confirmation | 4.7 s | 5.5 s | 4.9 s |
+| To every eligible entry | 3 blocks | 3 | 3 |
+| Live p99 from then on, where the target is 50 ms | **1.9 s** | **3.1 s** | **2.2 s** |
+
+In `outage` the taps that had piled up took some 11 s to clear, and a second's p99 was then under 50 ms. `27ebbd79`'s own `outage` on the same cores also missed, but with 0.84 s, in one run. So the return may have got slower, and why is not known.
+
+| Drill | Result |
+| --- | --- |
+| `reorg` | All 50,000 deposits were retracted to both subscribers, and no confirmation was lost. The payments were posted again in 4 blocks, and in 5 after the back-to-back reorgs. The p99 of the worst 5 s was **102 ms,** and **163 ms** in those |
+| `exodus` | A million riders were paid once each, within 25 blocks of the first claim. The longest wait for a block was 2.48 s |
+
+The other drills have not been run at full size with protocol 5. [870](../decisions/870-what-does-the-last-check-find.md) has the rest of that check.
+
 ## At a tenth
 
 With `--scale 0.1 --replicas 1`, once each, on 16 cores whose load average was from 20 to 490. The nodes' files were in memory. No limit of a drill was changed.
