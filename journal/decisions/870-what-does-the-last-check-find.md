@@ -29,6 +29,7 @@ The rows are those of [`promisecheck`](../../lab/promisecheck/PROMISES.md). "Not
 | The operator confirms a fare at one gate (P11) | 19 to 22 | Held |
 | One order is charged once, and a refusal stays one (P12) | 12, 23, 74, 86, 137 | Held |
 | An overload loses no confirmation | 79 | Held |
+| `busy` never stands for an outage | 30 | **Broken** for one tap, by the checker's error: see below |
 | An honest rider passes with no operator, her ride is paid, and risk is bounded | 104, 107 to 109 | Held |
 | A ticket opens a gate once, and the books have every passage | 105, 113, 114 | **Broken** for one ticket, within a stated limit: see below |
 | Refunds and payouts are paid once, and commands tell the truth | 51 to 54, 71 to 73, 116 to 121 | Held |
@@ -49,6 +50,9 @@ Both groups had five members and ext4 disks that lose unsynced writes, and an of
 | 8802 | 135, overlapping | 531,647, at 600 a second | 15 ms | None |
 | 8803 | 37, one at a time | 380,174, at 300 a second | No | **67** |
 | 8803 | 129, overlapping | 289,046, at 300 a second | No | **105, 113, 114** |
+
+**Row 30.** `dead-and-restart` records the sequencer as down, which is so only of a group of three. This one had five, and confirmed 1,754 other taps in the 3 s for which one heard `busy`.
+That tap was of a rider who fills her window of orders, so it probably waited for a gap, which was not traced. It was not charged. The checker is not yet mended.
 
 **Rows 56 and 67.** Under `rebuild` the checker restored replicas from backups that were older than a replacement, and ran only `members restored`. The runbook also says to excuse what is gone, and to replace it again.
 The replicas waited, and named the member. Those steps were then typed into both clusters by hand, and both were healthy within seconds, and went through their remaining faults. So seed 8803 met row 56 only with that help. The checker has yet to learn those steps.
