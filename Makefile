@@ -26,12 +26,13 @@ build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/kestrel ./cmd/kestrel-lab
 
 # Writes an archive for each platform into bin/release, named by the tag or commit. SHA256SUMS comes last, once all are whole.
+# The program's version comes from git, even where GOFLAGS turns that off.
 release:
 	rm -rf bin/release
 	set -e; version=$$(git describe --tags --match 'v*' --always --dirty); \
 	for platform in $(PLATFORMS); do \
 		name=kestrel-$$version-$$platform; \
-		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -o bin/release/$$name/ ./cmd/kestrel; \
+		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -buildvcs=true -trimpath -o bin/release/$$name/ ./cmd/kestrel; \
 		git archive HEAD LICENSE README.md CHANGELOG.md SECURITY.md docs deploy | tar -xf - -C bin/release/$$name; \
 		tar -czf bin/release/$$name.tar.gz -C bin/release $$name; \
 		rm -r bin/release/$$name; \
