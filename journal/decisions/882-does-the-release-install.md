@@ -18,4 +18,4 @@ Each also ran the nodes of a bench with 200,000 accounts that deposits opened, 1
 
 ## What the release lacks
 
-CI takes 22 minutes, against a goal of 15. It has not passed five times running, nor on starved cores. [870](870-what-does-the-last-check-find.md) has the last check of the promises.
+CI takes 24 minutes, against a goal of 15. It has not passed five times running, nor on starved cores. [870](870-what-does-the-last-check-find.md) has the last check of the promises.
